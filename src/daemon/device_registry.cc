@@ -58,13 +58,27 @@ bool DeviceRegistry::HasPendingDevice() {
   return reported_labels_.size() < device_count_;
 }
 
-Task<std::vector<std::string>> DeviceRegistry::ListUuids(EventLoop& loop, Time deadline) {
+Task<> DeviceRegistry::WaitForUuids(EventLoop& loop, Time deadline) {
   while (HasPendingDevice() && loop.GetTime() < deadline) co_await Sleep(loop, kPollInterval);
+}
+
+void DeviceRegistry::ExpectDevice(const std::string& label) {
+  const std::lock_guard lock(mutex_);
+  if (reported_labels_.erase(label) == 0) ++device_count_;
+}
+
+void DeviceRegistry::ForgetDevice(const std::string& label) {
+  const std::lock_guard lock(mutex_);
+  recovered_labels_.erase(label);
+  uuids_by_label_.erase(label);
+}
+
+std::vector<std::string> DeviceRegistry::ListUuids() {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> uuids;
   uuids.reserve(uuids_by_label_.size());
   for (const auto& [label, uuid] : uuids_by_label_) uuids.push_back(uuid);
-  co_return uuids;
+  return uuids;
 }
 
 }  // namespace petal

@@ -24,15 +24,21 @@ class DeviceRegistry {
   // Waits up to `timeout` for the UUIDs of all devices, and fails if any two known ones are equal.
   // The store at `label` has been recovered. One that is abandoned before that counts as no copy.
   Task<Status> CheckUuids(EventLoop& loop, std::string label, Duration timeout);
-  // Waits until `deadline` for the UUIDs of all devices, and returns the known ones.
-  Task<std::vector<std::string>> ListUuids(EventLoop& loop, Time deadline);
+  // Waits until `deadline` for the UUIDs of all devices.
+  Task<> WaitForUuids(EventLoop& loop, Time deadline);
+  std::vector<std::string> ListUuids();
+
+  // For a device that is opened after the start, possibly under an earlier label.
+  void ExpectDevice(const std::string& label);
+  // The device is closed.
+  void ForgetDevice(const std::string& label);
 
  private:
   bool HasPendingDevice();
   // Returns nothing while a device is pending.
   std::optional<Status> GetResult(bool ignores_pending_devices);
 
-  const size_t device_count_;
+  size_t device_count_;
   std::mutex mutex_;
   std::set<std::string> reported_labels_;
   std::set<std::string> recovered_labels_;

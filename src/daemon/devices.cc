@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <fstream>
-#include <future>
-#include <thread>
+#include <functional>
 #include <utility>
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
+#include "daemon/blocking_call.h"
 #include "daemon/device_files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
@@ -44,11 +44,6 @@ std::function<int64_t()> WatchSlowdownFile(EventLoop& loop, std::string path) {
   };
 }
 
-bool IsConfigurationMistake(const Status& status) {
-  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
-         absl::IsPermissionDenied(status) || absl::IsUnimplemented(status);
-}
-
 // Prefixes the message of `status` with `path`, unless it already names it.
 Status AddDevicePath(const std::filesystem::path& path, const Status& status) {
   const std::string message = GetMessage(status);
@@ -64,15 +59,20 @@ bool IsRegularFile(const std::filesystem::path& path) {
 // As BlockStore::Open, but fails with Unavailable after any I/O error, because the content of the
 // device is then unknown. NotFound means that formatting destroys nothing.
 Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
-                            const std::filesystem::path& path, bool is_new_file,
+                            const std::filesystem::path& path, PendingStore& pending,
                             const BlockStoreOptions& options) {
   StoreResult store = co_await BlockStore::Open(loop, device, options);
   if (!store.ok() && !device.GetFirstError().ok()) {
     co_return absl::UnavailableError(device.GetFirstError().message());
   }
-  if (!absl::IsNotFound(store.status()) || is_new_file || !IsRegularFile(path)) co_return store;
+  if (!absl::IsNotFound(store.status()) || pending.is_new_file || !IsRegularFile(path))
+    co_return store;
   // An interrupted format has written only the blocks before the log.
-  const StatusOr<bool> has_data = HasDataFrom(path, blockstore::kFirstLogLocation * kBlockSize);
+  pending.is_timeout_suspended = true;
+  auto scan = StartBlockingCall(
+      std::bind_front(HasDataFrom, path, blockstore::kFirstLogLocation * kBlockSize));
+  const StatusOr<bool> has_data = co_await WaitForBlockingCall(loop, scan);
+  pending.is_timeout_suspended = false;
   if (!has_data.ok()) co_return absl::UnavailableError(has_data.status().message());
   if (*has_data) co_return absl::DataLossError("the file holds data, but no superblock");
   co_return store;
@@ -82,7 +82,7 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
                                     const std::filesystem::path& path,
                                     const BlockStoreOptions& options) {
   MeteredDevice& device = *pending.device;
-  StoreResult store = co_await OpenStore(loop, device, path, pending.is_new_file, options);
+  StoreResult store = co_await OpenStore(loop, device, path, pending, options);
   if (absl::IsFailedPrecondition(store.status())) {
     co_return absl::FailedPreconditionError(fmt::format(
         "device {0}: {1}; check the path, or destroy its data with 'petal storage format "
@@ -113,9 +113,9 @@ struct StoreAdmission {
     if (absl::IsFailedPrecondition(ownership))
       co_return absl::InvalidArgumentError(ownership.message());
     PETAL_CO_RETURN_IF_ERROR(ownership);
-    pending.is_waiting_for_registry = true;
+    pending.is_timeout_suspended = true;
     const Status status = co_await registry.CheckUuids(loop, label, GetOpenTimeout(cluster));
-    pending.is_waiting_for_registry = false;
+    pending.is_timeout_suspended = false;
     co_return status;
   }
 
@@ -131,16 +131,6 @@ Task<Status> RefuseStore(std::string uuid, std::string /*properties*/) {
   co_return absl::AlreadyExistsError("the device holds the block store " + uuid);
 }
 
-// Erasing is a remedy only for content that was read without an error, and is damaged.
-std::string DescribeRemedy(const std::filesystem::path& path, const Status& status) {
-  if (!absl::IsDataLoss(status))
-    return "correct that or replace the device, and restart this server";
-  return fmt::format(
-      "once 'petal status' shows no disk as unavailable, replace it or run 'petal storage format "
-      "--erase-data {}', and restart this server",
-      path.string());
-}
-
 Status MakeSilenceError(Duration timeout) {
   return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
 }
@@ -148,9 +138,7 @@ Status MakeSilenceError(Duration timeout) {
 // Even open(2) can block on a hung device, so another thread tries it first. An earlier process
 // holds the device's lock for as long as one of its operations is in flight.
 Task<Status> ProbeDevice(EventLoop& loop, std::filesystem::path path, Duration timeout) {
-  std::packaged_task<Status(const std::string&, Duration)> probe(WaitForDeviceLock);
-  std::future<Status> result = probe.get_future();
-  std::thread(std::move(probe), path.string(), timeout).detach();
+  auto result = StartBlockingCall(std::bind_front(WaitForDeviceLock, path.string(), timeout));
   for (Duration silence{}; result.wait_for(kProbeWaitTime) != std::future_status::ready;
        silence += kOpenPollInterval) {
     if (silence >= timeout + kProbeGraceTime) co_return MakeSilenceError(timeout);
@@ -167,7 +155,8 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
     co_return absl::UnavailableError(GetMessage(status) + "; if no process does, the device hangs");
   }
   if (absl::IsNotFound(status)) {
-    PETAL_CO_ASSIGN_OR_RETURN(pending.is_new_file, CreateMissingDeviceFile(device, files));
+    auto creation = StartBlockingCall(std::bind_front(CreateMissingDeviceFile, device, files));
+    PETAL_CO_ASSIGN_OR_RETURN(pending.is_new_file, co_await WaitForBlockingCall(loop, creation));
   } else if (!status.ok()) {
     co_return status;
   }
@@ -191,7 +180,7 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
   uint64_t operation_count = 0;
   Duration earlier_silence{};
   for (Duration silence{}; !pending.result.has_value();) {
-    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
+    if (operation_count != pending.device->GetOperationCount() || pending.is_timeout_suspended) {
       if (silence > max_operation_time) earlier_silence += silence;
       silence = {};
     }
@@ -208,10 +197,12 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
   co_return *std::move(pending.result);
 }
 
-Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
-    UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
-    const ClusterOptions& cluster, DeviceRegistry& registry, HostCounterTable& host_counters,
-    PendingStore& pending) {
+Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceConfig& device,
+                                                const StorageConfig& config,
+                                                const ClusterOptions& cluster,
+                                                DeviceRegistry& registry,
+                                                HostCounterTable& host_counters,
+                                                PendingStore& pending) {
   const Duration timeout = GetOpenTimeout(cluster);
   StatusOr<std::unique_ptr<Device>> opened =
       co_await OpenDevice(loop, device, config.device_files, timeout, pending);
@@ -222,7 +213,9 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
       limit.get_slowdown = WatchSlowdownFile(loop, device.path.string() + ".slowdown");
       opened = LimitDeviceRate(loop, *std::move(opened), std::move(limit));
     }
-    pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
+    auto closable = std::make_unique<ClosableDevice>(loop, *std::move(opened));
+    ClosableDevice* const closable_layer = closable.get();
+    pending.device = std::make_unique<MeteredDevice>(std::move(closable));
     BlockStoreOptions options;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
@@ -235,19 +228,15 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     StoreResult store = co_await WaitForStore(loop, pending, timeout, max_operation_time);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
-      StorageDevice result{device.label, *std::move(store), std::move(pending.device)};
-      co_return std::optional(std::move(result));
+      co_return StorageDevice{device.label, *std::move(store), std::move(pending.device),
+                              closable_layer};
     }
     status = store.status();
     if (pending.result.has_value()) pending.device.reset();
   }
   registry.AbandonOpen(device.label);
-  status = AddDevicePath(device.path, status);
-  if (IsConfigurationMistake(status)) co_return status;
-  spdlog::error("continuing without a device: {}; {}", GetMessage(status),
-                DescribeRemedy(device.path, status));
-  pending.failure = status;
-  co_return std::optional<StorageDevice>();
+  pending.failure = AddDevicePath(device.path, status);
+  co_return pending.failure;
 }
 
 Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data) {
@@ -258,7 +247,8 @@ Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bo
   if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
     BlockStoreOptions read_only_options;
     read_only_options.admit_store = RefuseStore;
-    store = co_await OpenStore(loop, *device, path, /*is_new_file=*/false, read_only_options);
+    PendingStore pending;
+    store = co_await OpenStore(loop, *device, path, pending, read_only_options);
     const bool is_store = absl::IsAlreadyExists(store.status()) ||
                           absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
     if (is_store || absl::IsFailedPrecondition(store.status())) {

@@ -24,8 +24,8 @@ struct PendingStore {
   Status failure;
   // This process has created the device's file, which therefore needs no check for data.
   bool is_new_file = false;
-  // The store has been read, and waits for the other devices.
-  bool is_waiting_for_registry = false;
+  // The file is being scanned for data, or its store waits for the other devices.
+  bool is_timeout_suspended = false;
   std::optional<StatusOr<std::unique_ptr<BlockStore>>> result;
   TaskScope task;
   std::unique_ptr<MeteredDevice> device;
@@ -38,14 +38,15 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> WaitForStore(EventLoop& loop, Pendin
                                                          Duration max_operation_time);
 
 // Opens the block store on `device`. Creates a missing file if so configured, and formats a regular
-// file that holds only zeros. A device that is missing, damaged, unreadable, or in use or silent
-// for five times the device timeout, is logged and yields nothing, so that the server's other
-// devices serve. An error is a configuration mistake: for example, the device holds other data, or
-// the store of another device in `registry`.
-Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
-    UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
-    const ClusterOptions& cluster, DeviceRegistry& registry, HostCounterTable& host_counters,
-    PendingStore& pending);
+// file that holds only zeros. It fails if the device is missing, damaged, unreadable, or in use or
+// silent for five times the device timeout. It also fails if the device holds other data, or the
+// store of another device in `registry`.
+Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceConfig& device,
+                                                const StorageConfig& config,
+                                                const ClusterOptions& cluster,
+                                                DeviceRegistry& registry,
+                                                HostCounterTable& host_counters,
+                                                PendingStore& pending);
 
 // Creates an empty block store at `path`. Unless `erase_data` is set, the device must be blank.
 Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data);

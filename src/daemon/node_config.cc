@@ -133,6 +133,11 @@ StatusOr<StorageConfig> LoadStorageConfig(const std::filesystem::path& path) {
   ReadMetricsAddress(reader, config.metrics_address);
   ReadDevices(reader, config.devices);
   ReadDeviceFiles(reader, config.device_files);
+  config.config_directory = std::filesystem::absolute(path).parent_path();
+  // systemd sets it.
+  const char* const unit_directory = std::getenv("STATE_DIRECTORY");
+  config.state_directory = unit_directory != nullptr ? unit_directory : config.config_directory;
+  ReadDirectory(reader, "state_directory", config.state_directory);
   reader.Read("threads", config.thread_count);
   if (!config.devices.empty() && config.thread_count > config.devices.size()) {
     reader.Reject("threads",

@@ -36,6 +36,8 @@ struct DeviceConfig {
   // The path as the file spells it, so that it is the same after the node's directory has moved.
   std::string label;
   std::filesystem::path path;
+  // It is from `server add-device`, and not from the configuration file.
+  bool is_added = false;
 };
 
 struct StorageConfig {
@@ -50,6 +52,14 @@ struct StorageConfig {
   DeviceFileConfig device_files;
   DeviceRateLimit rate_limit;
   std::string metrics_address = "127.0.0.1:7391";
+  // For the list of added devices. LoadStorageConfig chooses the default.
+  std::filesystem::path state_directory;
+  // The base of relative paths.
+  std::filesystem::path config_directory;
+
+  DeviceConfig DescribeAddedDevice(const std::string& label) const {
+    return {label, (config_directory / label).lexically_normal(), /*is_added=*/true};
+  }
 };
 
 struct GatewayConfig {

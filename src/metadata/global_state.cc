@@ -224,7 +224,8 @@ void GlobalState::PutStore(const pb::StoreRecord& record) {
     PlacementStore& planned = input.stores[record.id()];
     planned.server = record.server();
     planned.capacity_bytes = record.capacity_bytes();
-    planned.is_leaving = record.is_expelled() || servers.at(record.server()).is_draining();
+    planned.is_leaving = record.is_expelled() || IsStoreDraining(record) ||
+                         servers.at(record.server()).is_draining();
   });
   if (observer != nullptr) observer->OnStoreChanged(record.id());
 }

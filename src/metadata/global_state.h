@@ -76,6 +76,11 @@ struct DiskState {
   std::set<std::string> ListGateways() const;
 };
 
+inline bool IsStoreDraining(const pb::StoreRecord& record) {
+  return record.drain_state() == pb::StoreRecord::DRAINING_ON_REQUEST ||
+         record.drain_state() == pb::StoreRecord::DRAINING_AS_FAILING;
+}
+
 struct StoreState {
   pb::StoreRecord record;
   // The segments whose config names it.

@@ -72,9 +72,11 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
     double present_bytes = 0;
     for (const StoreId store : state.server_stores.at(id)) {
       const pb::StoreRecord& record = state.stores.at(store).record;
-      if (record.is_replaced() || excluded_stores.contains(store)) continue;
+      if (record.is_replaced() || excluded_stores.contains(store) ||
+          record.drain_state() == pb::StoreRecord::DRAINING_ON_REQUEST)
+        continue;
       member_bytes += static_cast<double>(record.capacity_bytes());
-      if (record.is_expelled()) continue;
+      if (record.is_expelled() || IsStoreDraining(record)) continue;
       ++present_device_count;
       present_bytes += static_cast<double>(record.capacity_bytes());
     }

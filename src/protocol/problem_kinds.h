@@ -47,6 +47,7 @@ enum class ProblemKind {
   kServerUnstable,
   kServerSlow,
   kDeviceSlow,
+  kDeviceFailing,
   kChecksumErrors,
   kMetadataServerDown,
   kClusterFull,
@@ -61,6 +62,8 @@ enum class ProblemKind {
   kCopiesInOneRack,
   kScrubOverdue,
 
+  kServerMaintenance,
+  kDeviceDraining,
   kUpgradeUnfinished,
 };
 

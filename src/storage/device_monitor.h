@@ -37,6 +37,11 @@ class DeviceMonitor {
   CallResult MeasureQueue() const;
 
   const Status& GetHealth() const { return health_; }
+  // Of the block store or of this monitor.
+  bool HasPendingOperation() const {
+    return device_.store->GetOldestOperationAge() != Duration::zero() ||
+           idle_read_->time.has_value() || pending_test_count_ != 0 || tasks_.GetTaskCount() != 0;
+  }
 
  private:
   // The device may outlive this object.

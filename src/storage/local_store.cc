@@ -31,6 +31,14 @@ Status LocalStore::BeginBoot() {
   return absl::OkStatus();
 }
 
+void LocalStore::Retire() {
+  device_.closable_layer->RefuseOperations();
+  properties_.SetRegistration(0, 0);
+  while (!replicas_.empty()) DeleteReplica(replicas_.begin()->first);
+  scheduler_.FlushQueues();
+  memory_.SetUsedBytes(0);
+}
+
 Replica* LocalStore::FindReplica(SegmentId segment) {
   const auto replica = replicas_.find(segment);
   return replica == replicas_.end() ? nullptr : replica->second.get();

@@ -31,6 +31,9 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Records a new boot in the store. Fails if it belongs to another cluster or server.
   Status BeginBoot();
+  // Stops using the device, and frees the memory of the replicas. Their stored data is unchanged.
+  void Retire();
+  bool IsRetired() const { return device_.closable_layer->IsRefusingOperations(); }
 
   // 0 until the store is registered. It serves nothing before.
   StoreId GetId() const { return properties_.GetId(); }

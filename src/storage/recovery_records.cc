@@ -36,13 +36,15 @@ pb::Response ListSegments(const LocalStore& store) {
 
 RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<void()> on_fenced)
     : node_(node), stores_(stores), on_fenced_(std::move(on_fenced)) {
-  for (const auto& store : stores.GetStores()) {
-    store_records_.push_back({.store = *store,
-                              .disk_table = {node.loop, store->GetBlocks(), 0},
-                              .backup_table = {node.loop, store->GetBlocks(), 1},
-                              .removal_table = {node.loop, store->GetBlocks(), 2}});
-  }
-  for (StoreRecords& records : store_records_) tasks_.Spawn(LoadRemovals(records));
+  for (const auto& store : stores.GetStores()) AddStore(*store);
+}
+
+void RecoveryRecords::AddStore(LocalStore& store) {
+  store_records_.push_back({.store = store,
+                            .disk_table = {node_.loop, store.GetBlocks(), 0},
+                            .backup_table = {node_.loop, store.GetBlocks(), 1},
+                            .removal_table = {node_.loop, store.GetBlocks(), 2}});
+  tasks_.Spawn(LoadRemovals(store_records_.back()));
 }
 
 Task<> RecoveryRecords::LoadRemovals(StoreRecords& records) {
@@ -145,6 +147,7 @@ void RecoveryRecords::SaveRevocations() {
 
 void RecoveryRecords::Sweep() {
   for (StoreRecords& records : store_records_) {
+    if (records.store.IsRetired()) continue;
     DropAbsentDisks(records);
     WriteChanges(records);
   }
@@ -169,7 +172,8 @@ void RecoveryRecords::WriteChanges(StoreRecords& records) {
 
 void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, Responder responder) {
   for (StoreRecords& records : store_records_) {
-    if (records.store.GetBlocks().GetUuid() != request.store_uuid()) continue;
+    if (records.store.IsRetired() || records.store.GetBlocks().GetUuid() != request.store_uuid())
+      continue;
     if (request.lists_only_segments()) return responder.Send(ListSegments(records.store));
     return tasks_.Spawn(AnswerRequest(records, request, std::move(responder)));
   }

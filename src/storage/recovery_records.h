@@ -20,6 +20,9 @@ class RecoveryRecords {
   // `on_fenced` must end the session with the leader.
   RecoveryRecords(Node& node, StoreSet& stores, std::function<void()> on_fenced);
 
+  // For a store that has joined the set later.
+  void AddStore(LocalStore& store);
+
   // Call it right after StoreSet::ApplyUpdate, so that a disk's record is durable before its data.
   void ApplyUpdate(const pb::MapUpdate& update);
   // Stores the revocations that the node has learned without an update.
@@ -60,7 +63,7 @@ class RecoveryRecords {
   Node& node_;
   StoreSet& stores_;
   std::function<void()> on_fenced_;
-  std::vector<StoreRecords> store_records_;
+  std::deque<StoreRecords> store_records_;
   TaskScope tasks_;
 };
 

@@ -9,6 +9,7 @@
 #include "protocol/leader_link.h"
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
+#include "storage/device_changer.h"
 #include "storage/gateway_connection.h"
 #include "storage/peer_prober.h"
 #include "storage/recovery_records.h"
@@ -31,11 +32,14 @@ constexpr Duration kDiskUsageInterval = 5s;
 constexpr Duration kHandOverPollInterval = 5ms;
 constexpr Duration kFinalScrubTimeout = 250ms;
 
-class StorageNode final : public StorageServer, private LeaderLink::Delegate {
+class StorageNode final : public StorageServer,
+                          private LeaderLink::Delegate,
+                          private DeviceChanger::Delegate {
  public:
-  StorageNode(EventLoop& loop, Network& network, std::vector<StorageDevice> devices,
-              StorageOptions options)
+  StorageNode(EventLoop& loop, Network& network, DeviceHost& host,
+              std::vector<StorageDevice> devices, StorageOptions options)
       : options_(std::move(options)),
+        host_(host),
         node_{loop, network, options_.cluster, pb::ROLE_STORAGE, options_.name},
         peers_(
             node_, [this] { return ListCarriers(); }, [this] { return leader_.UsesTunnel(); }),
@@ -66,17 +70,37 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
  private:
   // A registered boot must be on the device, or the next one would look like a rollback.
   Task<> FinishBoot(LocalStore& store) {
+    ++booting_count_;
     const Status status = co_await store.WaitDurable();
-    store.GetMonitor().CheckHealth();
     --booting_count_;
+    if (store.IsRetired()) co_return;
+    store.GetMonitor().CheckHealth();
+    if (!status.ok()) device_changer_.HandleRegistration(store, status);
     if (!status.ok()) co_return;
     store.GetProperties().StartHostCounter();
     booted_stores_.push_back(&store);
     leader_.RegisterAgain();
   }
 
+  StatusOr<LocalStore*> AddStore(StorageDevice device) override {
+    if (is_stopping_) return absl::UnavailableError("the server is stopping");
+    LocalStore& store = stores_.AddStore(std::move(device));
+    if (const Status status = store.BeginBoot(); !status.ok()) {
+      stores_.RetireStore(store);
+      return status;
+    }
+    recovery_records_.AddStore(store);
+    tasks_.Spawn(FinishBoot(store));
+    return &store;
+  }
+
+  void RetireStore(LocalStore& store) override {
+    std::erase(booted_stores_, &store);
+    stores_.RetireStore(store);
+    leader_.RegisterAgain();
+  }
+
   Task<> Run() {
-    booting_count_ = stores_.GetStores().size();
     for (const auto& store : stores_.GetStores()) tasks_.Spawn(FinishBoot(*store));
     // A device that hangs joins later, if it recovers.
     const Time deadline = node_.loop.GetTime() + node_.GetTiming().device_timeout;
@@ -164,19 +188,27 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_address(options_.address);
     registration.set_first_thread_address(
         options_.first_thread_address.empty() ? options_.address : options_.first_thread_address);
-    std::set<std::string> uuids(options_.process_store_uuids.begin(),
-                                options_.process_store_uuids.end());
+    const DeviceInventory inventory = host_.ListDevices();
+    registration.set_has_opened_all_devices(inventory.is_complete);
+    std::set<std::string> uuids(inventory.store_uuids.begin(), inventory.store_uuids.end());
     for (const auto& store : stores_.GetStores()) uuids.insert(store->GetBlocks().GetUuid());
     registration.mutable_process_store_uuids()->Add(uuids.begin(), uuids.end());
     registration.set_highest_epoch(stores_.GetHighestEpoch());
     registration.set_process_epoch(stores_.GetProcessEpoch());
     registration.set_was_refused(leader_.WasRefused());
-    for (LocalStore* store : booted_stores_) {
+    const std::vector<LocalStore*> stores = booted_stores_;
+    for (LocalStore* store : stores) {
       auto& description = *registration.add_stores() = store->GetProperties().DescribeBoot();
       description.set_has_failed(!store->GetHealth().ok());
     }
-    PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
-                              co_await channel.Call(request, LeaderLink::kRegistrationTimeout));
+    const CallResult answer = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
+    // An added device must not keep the others from registering.
+    if (absl::IsAlreadyExists(answer.status()) || absl::IsInvalidArgument(answer.status())) {
+      for (LocalStore* store : stores) device_changer_.HandleRegistration(*store, answer.status());
+    }
+    PETAL_CO_RETURN_IF_ERROR(answer.status());
+    if (stores != booted_stores_) co_return absl::UnavailableError("the registration has changed");
+    const pb::Response& response = *answer;
     const auto& results = response.server_registration().stores();
     if (results.size() != registration.stores_size()) {
       co_return absl::InvalidArgumentError("malformed registration");
@@ -189,28 +221,34 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     }
     store_refusals_.clear();
     for (int i = 0; i < results.size(); ++i) {
-      booted_stores_[i]->GetProperties().SetRegistration(results[i].id(), results[i].incarnation());
-      booted_stores_[i]->GetProperties().SetInstallationId(
-          response.server_registration().installation_id());
-      if (results[i].id() != 0) continue;
-      if (const std::string& refusal = results[i].refusal(); !refusal.empty()) {
-        store_refusals_[registration.stores(i).label()] = refusal;
-        spdlog::error("device {} is not used: {}", registration.stores(i).label(), refusal);
-        continue;
-      }
-      spdlog::error("device {} was removed from the cluster; format it to use it again",
-                    registration.stores(i).label());
+      ApplyRegistration(*stores[i], results[i], response.server_registration().installation_id());
     }
     disk_usage_time_ = {};
     co_return absl::OkStatus();
+  }
+
+  void ApplyRegistration(LocalStore& store, const pb::ServerRegistration::Store& result,
+                         uint64_t installation_id) {
+    store.GetProperties().SetRegistration(result.id(), result.incarnation());
+    store.GetProperties().SetInstallationId(installation_id);
+    if (result.id() != 0) return device_changer_.HandleRegistration(store, absl::OkStatus());
+    const std::string removal = "was removed from the cluster; format it to use it again";
+    const std::string& refusal = result.refusal();
+    device_changer_.HandleRegistration(
+        store, absl::FailedPreconditionError(refusal.empty() ? "it " + removal : refusal));
+    if (store.IsRetired()) return;
+    const std::string& label = store.GetDevice().label;
+    if (refusal.empty()) return spdlog::error("device {} {}", label, removal);
+    store_refusals_[label] = refusal;
+    spdlog::error("device {} is not used: {}", label, refusal);
   }
 
   void ReportUnusableDevices(pb::ServerHeartbeat& heartbeat) const {
     for (const auto& [label, reason] : store_refusals_) {
       AddProblemReport(heartbeat, ProblemKind::kDeviceUnusable, reason).set_device(label);
     }
-    if (!options_.get_device_failures) return;
-    for (const auto& [label, reason] : options_.get_device_failures()) {
+    const DeviceInventory inventory = host_.ListDevices();
+    for (const auto& [label, reason] : inventory.failures) {
       AddProblemReport(heartbeat, ProblemKind::kDeviceUnusable, reason).set_device(label);
     }
   }
@@ -340,6 +378,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },
           std::move(responder)));
+    } else if (request.has_open_device() || request.has_close_device() ||
+               request.has_release_device()) {
+      device_changer_.HandleRequest(request, std::move(responder));
     } else if (request.has_announce_leader()) {
       leader_.FollowLeader(request.announce_leader());
       responder.SendStatus(absl::OkStatus());
@@ -443,6 +484,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   const StorageOptions options_;
+  DeviceHost& host_;
   Node node_;
   PeerPool peers_;
   OwnerPath owner_path_{node_, peers_, [this] { return IsLeaderSilent(); }};
@@ -456,6 +498,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   LeaderLink leader_;
   PeerProber prober_{node_, leader_};
   RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
+  DeviceChanger device_changer_{node_.loop, host_, stores_, *this};
   bool is_stopping_ = false;
   Time disk_usage_time_;
   TaskScope tasks_;
@@ -464,10 +507,11 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
 }  // namespace
 
 StatusOr<std::unique_ptr<StorageServer>> StorageServer::Start(EventLoop& loop, Network& network,
+                                                              DeviceHost& host,
                                                               std::vector<StorageDevice> devices,
                                                               StorageOptions options) {
   auto server =
-      std::make_unique<StorageNode>(loop, network, std::move(devices), std::move(options));
+      std::make_unique<StorageNode>(loop, network, host, std::move(devices), std::move(options));
   PETAL_RETURN_IF_ERROR(server->Start());
   return std::unique_ptr<StorageServer>(std::move(server));
 }

@@ -15,11 +15,20 @@ bool HoldsDisk(LocalStore& store, DiskId disk) {
   return replica != nullptr && replica->GetId().disk == disk;
 }
 
-StoreSet::StoreSet(StorageContext& context, std::vector<StorageDevice> devices) {
-  stores_.reserve(devices.size());
-  for (StorageDevice& device : devices) {
-    stores_.push_back(std::make_unique<LocalStore>(context, std::move(device)));
-  }
+StoreSet::StoreSet(StorageContext& context, std::vector<StorageDevice> devices)
+    : context_(context) {
+  for (StorageDevice& device : devices) AddStore(std::move(device));
+}
+
+LocalStore& StoreSet::AddStore(StorageDevice device) {
+  return *stores_.emplace_back(std::make_unique<LocalStore>(context_, std::move(device)));
+}
+
+void StoreSet::RetireStore(LocalStore& store) {
+  const auto entry = std::ranges::find(stores_, &store, &std::unique_ptr<LocalStore>::get);
+  retired_stores_.push_back(std::move(*entry));
+  stores_.erase(entry);
+  store.Retire();
 }
 
 LocalStore* StoreSet::FindStore(StoreId id) const {

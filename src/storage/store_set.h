@@ -21,6 +21,10 @@ class StoreSet {
 
   const std::vector<std::unique_ptr<LocalStore>>& GetStores() const { return stores_; }
 
+  LocalStore& AddStore(StorageDevice device);
+  // Removes `store` from the set. Its requests may still refer to it, so it stays allocated.
+  void RetireStore(LocalStore& store);
+
   // Returns null unless the store is registered and has received its first map.
   LocalStore* FindStore(StoreId id) const;
   Replica* FindReplica(StoreId store, SegmentId segment) const;
@@ -66,7 +70,9 @@ class StoreSet {
   void ApplyWriteGrant(const pb::MapUpdate& grant);
   void ApplyView(const SegmentView& view);
 
+  StorageContext& context_;
   std::vector<std::unique_ptr<LocalStore>> stores_;
+  std::vector<std::unique_ptr<LocalStore>> retired_stores_;
   std::map<DiskId, DiskState> disks_;
   std::set<std::string> addresses_;
   ViewSigner view_signer_;

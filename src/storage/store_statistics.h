@@ -13,6 +13,8 @@ struct StoreStatistics {
   RequestStatistics writes;
   // Client reads, and records read by the scrub, that were unreadable or failed verification.
   uint64_t checksum_error_count = 0;
+  // Damaged records that were restored from a peer. Unlike the errors, none is counted twice.
+  uint64_t restored_block_count = 0;
   uint64_t scrubbed_bytes = 0;
 };
 

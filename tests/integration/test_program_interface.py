@@ -13,6 +13,9 @@ DISK_CHANGES = ["disk create new --size 1M", "disk resize vm --size 2G", "snapsh
                 "snapshot delete vm@s", "disk attach vm --gateway gateway-0",
                 "disk detach vm --gateway gateway-0", "disk delete vm"]
 OPERATOR_COMMANDS = ["server drain storage-0", "server remove storage-0",
+                     "server drain storage-0 --device data/device-0",
+                     "server add-device storage-0 data/device-1",
+                     "server maintenance storage-0 --duration 1h",
                      "disk recover vm --accept-data-loss", "credential revoke gateway-0",
                      "metadata-server backup {}/backup"]
 

@@ -251,7 +251,7 @@ std::string FormatSnapshotList(const pb::DiskInfo& disk) {
 ServerTotals SumDevices(const pb::ServerInfo& server) {
   ServerTotals totals;
   for (const pb::DeviceInfo& device : server.devices()) {
-    if (device.state() == "up") ++totals.up_device_count;
+    if (device.state() != "down" && device.state() != "expelled") ++totals.up_device_count;
     totals.capacity_bytes += device.capacity_bytes();
     totals.used_bytes += device.used_bytes();
     totals.replica_count += device.replica_count();

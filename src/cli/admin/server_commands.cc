@@ -1,9 +1,11 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cstring>
 #include <thread>
 
+#include "base/parse.h"
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
@@ -12,6 +14,16 @@
 
 namespace petal {
 namespace {
+
+void AddNotices(const pb::AdminResponse& response, CommandOutput& output) {
+  const std::vector<std::string> notices(response.notices().begin(), response.notices().end());
+  output.document["notices"] = notices;
+  for (const std::string& notice : notices) output.text += notice + "\n";
+}
+
+const pb::ServerInfo& GetOnlyServer(const pb::AdminResponse& response) {
+  return response.servers().empty() ? pb::ServerInfo::default_instance() : response.servers(0);
+}
 
 StatusOr<pb::ServerInfo> FetchServer(const GlobalOptions& global, const std::string& name) {
   pb::AdminRequest request;
@@ -45,22 +57,6 @@ Status CheckTimeout(const GlobalOptions& global, Time start_time, const pb::Serv
       server.name(), SumDevices(server).replica_count, ToSeconds(global.timeout)));
 }
 
-// Polls until the server is empty or the drain is cancelled.
-StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const std::string& name) {
-  ProgressPrinter progress("Draining " + name);
-  const Time start_time = std::chrono::steady_clock::now();
-  for (Duration delay = 50ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
-    PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchServer(global, name));
-    // The data of a server that fails meanwhile is copied from its peers.
-    const bool is_down = server.state() == "down" || server.state() == "expelled";
-    if (is_down ? SumDevices(server).replica_count == 0 : server.state() != "draining")
-      return server;
-    PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, server));
-    PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, server, progress));
-    std::this_thread::sleep_for(delay);
-  }
-}
-
 // Repeats `request` until the server holds no replica. Returns false if `no_wait` ends that early.
 StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest request, bool no_wait) {
   const std::string name = request.remove_server().name();
@@ -92,19 +88,97 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
   }
 }
 
-Status DrainServer(const GlobalOptions& global, const pb::AdminRequest& request, bool no_wait) {
-  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
-  const std::string& name = request.drain_server().name();
-  const bool wait = !no_wait && !request.drain_server().cancel();
-  PETAL_ASSIGN_OR_RETURN(const pb::ServerInfo server,
-                         wait ? WaitWhileDraining(global, name) : FetchServer(global, name));
-  if (wait && server.state() == "up") {
-    return absl::AbortedError(fmt::format(
-        "server {} is {} and not drained; see 'petal events' for the cause", name, server.state()));
+// Returns `server` with only its device `label`.
+StatusOr<pb::ServerInfo> SelectDevice(pb::ServerInfo server, const std::string& label) {
+  auto& devices = *server.mutable_devices();
+  // The devices that it has replaced come earlier.
+  const auto match =
+      std::find_if(devices.rbegin(), devices.rend(),
+                   [&](const pb::DeviceInfo& each) { return each.label() == label; });
+  if (match == devices.rend()) {
+    return absl::NotFoundError(
+        fmt::format("device {} of {} was removed; see 'petal events'", label, server.name()));
   }
-  PrintResult(global.json, ConvertToJson(server),
-              fmt::format("Server {} is {}.\n", name, server.state()));
+  const pb::DeviceInfo device = *match;
+  devices.Clear();
+  *devices.Add() = device;
+  server.set_state(device.state());
+  return server;
+}
+
+// As FetchServer. With a `label`, it has only that device, and that device's state.
+StatusOr<pb::ServerInfo> FetchDrainSubject(const GlobalOptions& global, const std::string& name,
+                                           const std::string& label) {
+  PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchServer(global, name));
+  return label.empty() ? server : SelectDevice(std::move(server), label);
+}
+
+std::string DescribeSubject(const std::string& name, const std::string& label) {
+  return label.empty() ? "server " + name : fmt::format("device {} of {}", label, name);
+}
+
+// Polls until the server or its device `label` is empty, or the drain is cancelled.
+StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const std::string& name,
+                                           const std::string& label) {
+  ProgressPrinter progress("Draining " + (label.empty() ? name : label));
+  const Time start_time = std::chrono::steady_clock::now();
+  for (Duration delay = 50ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
+    PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchDrainSubject(global, name, label));
+    // The data of a server that fails meanwhile is copied from its peers.
+    const bool is_down = server.state() == "down" || server.state() == "expelled";
+    if (is_down ? SumDevices(server).replica_count == 0 : server.state() != "draining")
+      return server;
+    PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, server));
+    PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, server, progress));
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+// `subject` is a result of FetchDrainSubject.
+void PrintSubjectState(const GlobalOptions& global, const pb::ServerInfo& subject,
+                       const std::string& label) {
+  Json document = label.empty() ? ConvertToJson(subject) : ConvertToJson(subject.devices(0));
+  if (!label.empty()) document["server"] = subject.name();
+  std::string text =
+      fmt::format("{} is {}.\n", DescribeSubject(subject.name(), label), subject.state());
+  text.front() = absl::ascii_toupper(text.front());
+  PrintResult(global.json, document, text);
+}
+
+// An empty drain.device() stands for the whole server.
+Status RunDrain(const GlobalOptions& global, const pb::AdminRequest::DrainDevice& drain,
+                bool no_wait) {
+  const std::string& name = drain.name();
+  const std::string& label = drain.device();
+  pb::AdminRequest request;
+  if (label.empty()) {
+    request.mutable_drain_server()->set_name(name);
+    request.mutable_drain_server()->set_cancel(drain.cancel());
+  } else {
+    *request.mutable_drain_device() = drain;
+  }
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  const bool wait = !no_wait && !drain.cancel();
+  PETAL_ASSIGN_OR_RETURN(
+      const pb::ServerInfo subject,
+      wait ? WaitWhileDraining(global, name, label) : FetchDrainSubject(global, name, label));
+  if (wait && (subject.state() == "up" || subject.state() == "maintenance")) {
+    return absl::AbortedError(
+        fmt::format("{} is {} and not drained; see 'petal events' for the cause",
+                    DescribeSubject(name, label), subject.state()));
+  }
+  PrintSubjectState(global, subject, label);
   return absl::OkStatus();
+}
+
+// An empty value, as of an unset shell variable, must not select the whole server.
+void AddDeviceOption(AdminCommand& command, std::string& label, const std::string& description) {
+  command.GetApp()
+      .add_option("--device", label, description)
+      ->type_name("PATH")
+      ->check([](const std::string& text) {
+        return text.empty() ? "the path is empty" : CheckPrintableName(text);
+      });
 }
 
 void AddListCommand(CommandLine& command_line, CLI::App& group) {
@@ -132,16 +206,17 @@ void AddListCommand(CommandLine& command_line, CLI::App& group) {
 
 void AddDrainCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "drain",
-                       "Move all data off a server, and wait until it holds none");
-  pb::AdminRequest& request = command.GetRequest();
-  auto* action = request.mutable_drain_server();
+                       "Move all data off a server or a device, and wait until it holds none");
+  auto* action = command.GetRequest().mutable_drain_device();
   command.AddName("NODE", "The storage server", action->mutable_name());
+  AddDeviceOption(command, *action->mutable_device(), "Drain only this device of the server");
   const CLI::Option* no_wait =
       command.GetApp().add_flag("--no-wait")->description("Return once the drain has started");
   command.GetApp().add_flag_callback(
-      "--cancel", [action] { action->set_cancel(true); }, "Return the server to normal use");
-  command.SetAction([&request, no_wait](const GlobalOptions& global) {
-    return DrainServer(global, request, no_wait->count() > 0);
+      "--cancel", [action] { action->set_cancel(true); },
+      "Return the server or device to normal use");
+  command.SetAction([action, no_wait](const GlobalOptions& global) {
+    return RunDrain(global, *action, no_wait->count() > 0);
   });
 }
 
@@ -152,10 +227,8 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
   pb::AdminRequest& request = command.GetRequest();
   auto* action = request.mutable_remove_server();
   command.AddName("NODE", "The storage server", action->mutable_name());
-  command.GetApp()
-      .add_option("--device", *action->mutable_device(),
-                  "Remove only this dead device of the server")
-      ->type_name("PATH");
+  AddDeviceOption(command, *action->mutable_device(),
+                  "Remove only this drained or dead device of the server");
   const CLI::Option* no_wait =
       command.GetApp()
           .add_flag("--no-wait")
@@ -164,9 +237,7 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
     PETAL_ASSIGN_OR_RETURN(const bool is_removed,
                            RemoveServer(global, request, no_wait->count() > 0));
     const bool is_server = action->device().empty();
-    const std::string subject =
-        is_server ? "server " + action->name()
-                  : fmt::format("device {} of {}", action->device(), action->name());
+    const std::string subject = DescribeSubject(action->name(), action->device());
     Json document = ConvertToJson(*action);
     document["removed"] = is_removed;
     PrintResult(
@@ -177,6 +248,51 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
     if (!is_removed || !is_server) return absl::OkStatus();
     return MarkLocalServerRemoved(std::filesystem::path(global.config_path).parent_path(),
                                   action->name());
+  });
+}
+
+void AddDeviceAdditionCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "add-device",
+                       "Add or replace a device of a running server");
+  pb::AdminRequest& request = command.GetRequest();
+  auto* action = request.mutable_add_device();
+  command.AddName("NODE", "The storage server", action->mutable_name());
+  command.AddName("PATH", "A formatted device or a blank file, as that server would list it",
+                  action->mutable_device());
+  command.SetAction([&request, action](const GlobalOptions& global) -> Status {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+    PETAL_ASSIGN_OR_RETURN(const pb::ServerInfo subject,
+                           SelectDevice(GetOnlyServer(response), action->device()));
+    PrintSubjectState(global, subject, action->device());
+    return absl::OkStatus();
+  });
+}
+
+void AddMaintenanceCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "maintenance",
+                       "Hand over a server's work, and postpone its re-mirroring");
+  pb::AdminRequest& request = command.GetRequest();
+  auto* action = request.mutable_set_maintenance();
+  command.AddName("NODE", "The storage server", action->mutable_name());
+  const auto duration = std::make_shared<Duration>();
+  CLI::Option* end =
+      command.GetApp().add_flag("--end,--cancel")->description("End the maintenance now");
+  AddDurationOption(command.GetApp(), "--duration", *duration,
+                    "The time from now after which a server that is still down is re-mirrored")
+      ->excludes(end);
+  command.SetAction([&request, action, duration, end](const GlobalOptions& global) -> Status {
+    if (end->count() == 0 && *duration < 1s)
+      return absl::InvalidArgumentError("give a --duration of at least 1s, or --end");
+    action->set_duration_ms(*duration / 1ms);
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+    CommandOutput output{
+        ConvertToJson(GetOnlyServer(response)),
+        end->count() != 0 ? fmt::format("Server {} is not in maintenance.\n", action->name())
+                          : fmt::format("Server {} is in maintenance for {}, and can be stopped.\n",
+                                        action->name(), FormatDuration(*duration))};
+    AddNotices(response, output);
+    PrintResult(global.json, output.document, output.text);
+    return absl::OkStatus();
   });
 }
 
@@ -192,11 +308,9 @@ void AddTrustCommand(CommandLine& command_line, CLI::App& group) {
       ->check(CheckPrintableName)
       ->required();
   command.SetFormatter([action](const pb::AdminResponse& response) {
-    const std::vector<std::string> notices(response.notices().begin(), response.notices().end());
     CommandOutput output{ConvertToJson(*action), fmt::format("Trusted the present start of {}.\n",
                                                              fmt::join(action->names(), ", "))};
-    output.document["notices"] = notices;
-    for (const std::string& notice : notices) output.text += notice + "\n";
+    AddNotices(response, output);
     return output;
   });
 }
@@ -206,7 +320,9 @@ void AddTrustCommand(CommandLine& command_line, CLI::App& group) {
 void AddServerCommands(CommandLine& command_line) {
   CLI::App& group = *command_line.GetRoot().add_subcommand("server", "Manage storage servers");
   AddListCommand(command_line, group);
+  AddDeviceAdditionCommand(command_line, group);
   AddDrainCommand(command_line, group);
+  AddMaintenanceCommand(command_line, group);
   AddRemoveCommand(command_line, group);
   AddTrustCommand(command_line, group);
 }

@@ -9,6 +9,7 @@
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/commands/credential_commands.h"
+#include "metadata/commands/device_commands.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
@@ -190,6 +191,10 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareRecovery(state, request.recover_disk());
     case pb::AdminRequest::kDrainServer:
       return PrepareDrain(state, request.drain_server());
+    case pb::AdminRequest::kDrainDevice:
+      return PrepareDrainDevice(state, command);
+    case pb::AdminRequest::kSetMaintenance:
+      return PrepareSetMaintenance(state, command);
     case pb::AdminRequest::kTrustServers:
       return Mutation([&](GlobalState& target) { TrustStores(target, command); });
     case pb::AdminRequest::kRevokeCredentials:
@@ -202,6 +207,12 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
 }
 
 }  // namespace
+
+pb::Command MakeAdminCommand(const pb::AdminRequest& request) {
+  pb::Command command;
+  *command.mutable_admin()->mutable_request() = request;
+  return command;
+}
 
 StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
                                        const pb::Command::Admin& command) {

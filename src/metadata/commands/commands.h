@@ -32,4 +32,6 @@ StatusOr<const pb::ServerRecord*> GetServer(const GlobalState& state, const std:
 // Fails unless `level` is committed. `feature` is the subject of the error message.
 Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature);
 
+pb::Command MakeAdminCommand(const pb::AdminRequest& request);
+
 }  // namespace petal

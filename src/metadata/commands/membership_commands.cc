@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/coverage.h"
+#include "metadata/commands/device_commands.h"
 #include "runtime/address.h"
 
 namespace petal {
@@ -13,7 +14,6 @@ namespace {
 
 constexpr int kMaxEarlierBootCount = 16;
 constexpr int kMaxStoreCount = 256;
-constexpr size_t kMaxTextLength = 256;
 
 // Expels the other stores that have the label of `record`, unless the process of `request` has them
 // under another label.
@@ -160,7 +160,7 @@ void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& comma
 // Returns whether the store has a boot to register.
 StatusOr<bool> ValidateStore(const GlobalState& state, const pb::RegisterServer& request,
                              const pb::RegisterServer::Store& store) {
-  if (store.label().size() > kMaxTextLength || store.uuid().size() > kMaxTextLength ||
+  if (store.label().size() > kMaxDeviceTextLength || store.uuid().size() > kMaxDeviceTextLength ||
       store.capacity_bytes() == 0) {
     return absl::InvalidArgumentError("invalid device label or capacity");
   }
@@ -182,42 +182,11 @@ StatusOr<bool> ValidateStore(const GlobalState& state, const pb::RegisterServer&
       store.label()));
 }
 
-// The store is forgotten once it holds no data, like one that was replaced.
-StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state,
-                                       const pb::AdminRequest::RemoveServer& request) {
-  const pb::StoreRecord* device = FindRemovedDevice(state, request);
-  if (device == nullptr) {
-    return absl::NotFoundError(
-        fmt::format("{} has no device {:?}; `petal server list --devices` shows them",
-                    request.name(), request.device()));
-  }
-  pb::StoreRecord record = *device;
-  record.set_is_expelled(true);
-  record.set_is_replaced(true);
-  return Mutation([record, name = request.name()](GlobalState& target) {
-    target.PutStore(record);
-    target.AddEvent(fmt::format("an operator removed device {} of {}", record.label(), name));
-  });
-}
-
 }  // namespace
 
 const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid) {
   const auto id = state.store_ids.find(uuid);
   return id == state.store_ids.end() ? nullptr : &state.stores.at(id->second).record;
-}
-
-const pb::StoreRecord* FindRemovedDevice(const GlobalState& state,
-                                         const pb::AdminRequest::RemoveServer& request) {
-  const pb::ServerRecord* server = state.FindServer(request.name());
-  if (server == nullptr || request.device().empty()) return nullptr;
-  const pb::StoreRecord* earliest = nullptr;
-  for (const StoreId id : state.server_stores.at(server->id())) {
-    const pb::StoreRecord& record = state.stores.at(id).record;
-    if (record.label() != request.device() || record.is_replaced()) continue;
-    if (earliest == nullptr || record.incarnation() < earliest->incarnation()) earliest = &record;
-  }
-  return earliest;
 }
 
 bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
@@ -236,10 +205,10 @@ StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
   const pb::RegisterServer& request = command.request();
   PETAL_RETURN_IF_ERROR(ValidateName("server", request.name()));
   if (!request.rack().empty()) PETAL_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
-  if (request.stores_size() > kMaxStoreCount || request.address().size() > kMaxTextLength) {
+  if (request.stores_size() > kMaxStoreCount || request.address().size() > kMaxDeviceTextLength) {
     return absl::InvalidArgumentError(
         fmt::format("a storage thread can have {} devices, and an address of {} characters",
-                    kMaxStoreCount, kMaxTextLength));
+                    kMaxStoreCount, kMaxDeviceTextLength));
   }
   bool has_new_boot = false;
   for (const pb::RegisterServer::Store& store : request.stores()) {
@@ -384,7 +353,7 @@ void RecordCounters(GlobalState& state, const pb::Command::Counters& command) {
     record.set_repair_bytes(std::max(record.repair_bytes(), counters.repair_bytes()));
     // A proof of the state must notice that this witness is missing.
     if (record.is_replaced() && !state.HoldsData(record.id()) && state.unproven_epoch == 0) {
-      state.RemoveStore(record.id(), /*may_return=*/true);
+      state.RemoveStore(record.id(), /*may_return=*/!IsStoreDraining(record));
     }
   }
 }

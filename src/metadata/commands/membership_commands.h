@@ -4,6 +4,9 @@
 
 namespace petal {
 
+// Of a label, a UUID and an address.
+inline constexpr size_t kMaxDeviceTextLength = 256;
+
 // Commands on storage servers, their stores and the rings.
 
 // Returns null if no store has `uuid`.
@@ -24,10 +27,5 @@ void RecordCounters(GlobalState& state, const pb::Command::Counters& command);
 void RecordFailureHistories(GlobalState& state, const pb::Command::FailureHistories& command);
 
 pb::Command::Placement EncodePlacementChange(const PlacementChange& change);
-
-// Returns the store that `server remove --device` gives up; null if there is none. If another
-// device has taken over its path, it is the one that registered earlier.
-const pb::StoreRecord* FindRemovedDevice(const GlobalState& state,
-                                         const pb::AdminRequest::RemoveServer& request);
 
 }  // namespace petal

@@ -38,7 +38,7 @@ void CommandLog::Propose(pb::Command& command, ResultCallback on_done) {
     command.set_is_unproven(!log_.IsProven());
     command.set_last_witness_store_id(last_witness_store_id_);
   }
-  if (get_unix_time_ms_) command.set_unix_time_ms(get_unix_time_ms_());
+  command.set_unix_time_ms(GetUnixTimeMs());
   log_.Propose(command.SerializeAsString(),
                [on_done = std::move(on_done)](const StatusOr<std::string>& bytes) {
                  if (!bytes.ok()) return on_done(bytes.status());

@@ -62,6 +62,7 @@ class CommandLog {
   void AddWitnessStores(StoreId last_id) { last_witness_store_id_ = last_id; }
 
   paxos::ReplicatedLog& GetLog() { return log_; }
+  int64_t GetUnixTimeMs() const { return get_unix_time_ms_ ? get_unix_time_ms_() : 0; }
 
  private:
   using ResultCallback = std::function<void(StatusOr<pb::CommandResult>)>;

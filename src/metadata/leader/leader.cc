@@ -225,6 +225,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     CheckAbsentReplicas(store, heartbeat.applied_epoch());
   }
   monitor_.MarkUp(healthy);
+  membership_.GetMaintenance().UpdateExclusions(healthy);
   if (heartbeat.is_stopping()) {
     monitor_.Exclude(healthy, ExclusionReason::kStopping);
   } else {

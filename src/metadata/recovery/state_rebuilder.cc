@@ -101,6 +101,14 @@ void CancelDrains(GlobalState& state) {
     state.PutServer(record);
     state.AddEvent(fmt::format("the metadata recovery stopped draining {}", record.name()));
   }
+  for (const auto& [id, store] : state.stores) {
+    if (store.record.drain_state() != pb::StoreRecord::DRAINING_ON_REQUEST) continue;
+    pb::StoreRecord record = store.record;
+    record.clear_drain_state();
+    state.PutStore(record);
+    state.AddEvent(fmt::format("the metadata recovery stopped draining device {} of {}",
+                               record.label(), state.GetServerOf(id).name()));
+  }
 }
 
 // An earlier recovery has omitted the replica, and its store has had no update since.

@@ -45,12 +45,12 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
   // Isolation may be the leader's fault, and kSlow has counted this failure already.
   RecordAbsence(
       state,
-      event.reason == kDown && state.IsUp() && !state.Contains(kStopping) && !state.Contains(kSlow),
+      event.reason == kDown && state.IsUp() && !state.IsHandingOver() && !state.Contains(kSlow),
       now);
   if (state.FindOutage() == nullptr) state.change_time = now;
   Exclusion outage{.start_time = state.change_time - state.earlier_outage_time,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
-  outage.is_announced = state.Contains(kStopping) || state.was_outage_announced;
+  outage.is_announced = state.IsHandingOver() || state.was_outage_announced;
   // A slow device also exceeds the device timeout, and is no faster when it responds again.
   absl::erase_if(state.rows, [](const auto& row) { return row.first.first != kSlow; });
   state.rows[{event.reason, kWholeStore}] = std::move(outage);
@@ -66,9 +66,10 @@ void StartExclusion(StoreExclusions& state, const ExclusionEvent& event, Time no
     case kIsolated:
       return StartOutage(state, event, now);
     case kStopping:
+    case kMaintenance:
       break;
     case kSlow:
-      if (state.Contains(kStopping)) return;
+      if (state.IsHandingOver()) return;
       RecordAbsence(state, /*is_failure=*/true, now);
       state.rows.erase({kFlapping, kWholeStore});
       break;

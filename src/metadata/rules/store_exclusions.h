@@ -18,6 +18,7 @@ enum class ExclusionReason : uint8_t {
   kDown,         // Its process has exited, nobody reaches it, or its device has failed.
   kIsolated,     // It does not reach the leader, but may still serve gateways.
   kStopping,     // It is about to shut down.
+  kMaintenance,  // Its server is in maintenance, and has not restarted since that began.
   kSlow,         // It answers much later than its peers, or has just fallen silent.
   kUnreachable,  // One gateway has no path to it.
   kFaulty,       // One of its replicas lacks acknowledged writes or space.
@@ -37,7 +38,7 @@ struct Exclusion {
   Time end_time = Time::max();
   // The cause, for the operator.
   std::string detail;
-  // It is an outage that follows kStopping.
+  // It is an outage that follows kStopping or kMaintenance.
   bool is_announced = false;
 };
 
@@ -83,6 +84,9 @@ struct StoreExclusions {
     return outage != nullptr ? outage : Find(ExclusionReason::kSlow);
   }
 
+  bool IsHandingOver() const {
+    return Contains(ExclusionReason::kStopping) || Contains(ExclusionReason::kMaintenance);
+  }
   bool IsUp() const { return is_known && FindOutage() == nullptr; }
   uint32_t CountRecentFailures(Time now) const;
   // Returns for how long it has been down without notice, slow or flapping, without a break.

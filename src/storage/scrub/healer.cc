@@ -79,6 +79,7 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
     spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer",
                  view.id.disk, view.id.index, records.front().block);
   }
+  const size_t damaged_count = records.size();
   // Offline replicas come last, because asking them usually ends in a timeout.
   for (const bool is_in_write_set : {true, false}) {
     for (const ReplicaEntry& entry : view.config.replicas) {
@@ -101,6 +102,7 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
       }
     }
   }
+  store.GetStatistics().restored_block_count += damaged_count - records.size();
   co_return records;
 }
 

@@ -18,8 +18,15 @@ void IntegrityReporter::UpdateErrorHistory() {
   pb::ChecksumErrorHistory& history = properties_.GetChecksumErrors();
   const uint64_t total_count = statistics_.checksum_error_count;
   const uint64_t new_count = total_count - std::exchange(recorded_error_count_, total_count);
-  if (new_count != 0) {
-    history.set_error_count(history.error_count() + new_count);
+  const uint64_t error_count = history.error_count() + new_count;
+  // A block that was copied without its data is restored too, but is no error of this device.
+  const uint64_t restored_count =
+      std::min(error_count, history.restored_block_count() + statistics_.restored_block_count -
+                                recorded_restored_count_);
+  recorded_restored_count_ = statistics_.restored_block_count;
+  if (new_count != 0 || restored_count != history.restored_block_count()) {
+    history.set_error_count(error_count);
+    history.set_restored_block_count(restored_count);
     history.set_last_pass(pass_count_);
     properties_.Save();
   } else if (history.error_count() != 0 && pass_count_ > history.last_pass() + 1) {
@@ -39,6 +46,7 @@ void IntegrityReporter::AddProblems(bool has_replicas, pb::ServerHeartbeat::Stor
     AddProblemReport(heartbeat, ProblemKind::kScrubOverdue, FormatDuration(overdue_time));
   }
   UpdateErrorHistory();
+  heartbeat.set_restored_block_count(properties_.GetChecksumErrors().restored_block_count());
   if (const uint64_t count = properties_.GetChecksumErrors().error_count(); count != 0) {
     AddProblemReport(heartbeat, ProblemKind::kChecksumErrors, FormatCount(count, "checksum error"));
   }

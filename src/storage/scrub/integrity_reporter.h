@@ -22,8 +22,9 @@ class IntegrityReporter {
   const Node& node_;
   StoreProperties& properties_;
   const StoreStatistics& statistics_;
-  // The part of statistics_.checksum_error_count that is in the properties.
+  // The parts of the counts in `statistics_` that are in the properties.
   uint64_t recorded_error_count_ = 0;
+  uint64_t recorded_restored_count_ = 0;
   // The present scrub pass, and since when this process has had data to verify in it.
   uint64_t pass_count_ = 0;
   Time pass_start_time_ = node_.loop.GetTime();

@@ -17,9 +17,12 @@ void MetadataNode::RestoreImage(const Image& image) {
 void MetadataNode::Launch() {
   SimulatedProcess& process = GetProcess();
   paxos::Storage& storage = process.Adopt(checker_.Observe(storage_.Open(process)));
-  auto server = MetadataServer::Start(
-      process, process.GetNetwork(), storage,
-      {.cluster = GetClusterOptions(), .address = GetAddress(), .log = GetConfig().log});
+  auto server =
+      MetadataServer::Start(process, process.GetNetwork(), storage,
+                            {.cluster = GetClusterOptions(),
+                             .address = GetAddress(),
+                             .log = GetConfig().log,
+                             .get_unix_time_ms = [&process] { return process.GetUnixTimeMs(); }});
   if (!server.ok()) return ReportStartError(server.status());
   server_ = process.Emplace<std::shared_ptr<MetadataServer>>(*std::move(server));
 }

@@ -208,7 +208,7 @@ Status SimulatedCluster::CheckSafety() {
 bool SimulatedCluster::IsHealthy(const pb::ClusterStatus& status) const {
   size_t drive_count = 0;
   for (const StorageNode& node : storage_nodes_) {
-    if (node.IsRunning()) drive_count += node.GetDrives().size();
+    if (node.IsRunning()) drive_count += node.CountUsedDrives();
   }
   const auto is_voter = [](const pb::MetadataServerInfo& server) {
     return server.state() == "leader" || server.state() == "follower";

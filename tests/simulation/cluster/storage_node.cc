@@ -24,6 +24,31 @@ void StorageNode::AddDrive(uint64_t size) {
   drives_.back()->SetDurabilityObserver(on_durable_);
 }
 
+std::string StorageNode::GetDriveLabel(size_t index) { return fmt::format("drive-{}", index); }
+
+size_t StorageNode::CountUsedDrives() const {
+  const auto is_closed = [&](const std::string& label) {
+    return !open_stores_.contains(label) && !unlisted_labels_.contains(label);
+  };
+  return drives_.size() - unlisted_labels_.size() -
+         std::ranges::count_if(released_labels_, is_closed);
+}
+
+void StorageNode::UpdateStores() {
+  stores_.clear();
+  for (const auto& [label, store] : open_stores_) {
+    if (store != nullptr) stores_.push_back(store);
+  }
+}
+
+std::string StorageNode::InsertDrive(uint64_t size) {
+  std::string label = GetDriveLabel(drives_.size());
+  AddDrive(size);
+  inserted_labels_.insert(label);
+  UnlistDrive(label);
+  return label;
+}
+
 StorageNode::Image StorageNode::SaveImage() const {
   Image image;
   for (const SimulatedDrive* drive : drives_) image.push_back(drive->CopyImage());
@@ -50,35 +75,86 @@ void StorageNode::ClearHostMemory() {
 
 void StorageNode::Launch() { GetProcess().Emplace<TaskScope>().Spawn(OpenStoresAndServe()); }
 
+Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
+  SimulatedProcess& process = GetProcess();
+  const std::string label = GetDriveLabel(index);
+  open_stores_[label] = nullptr;
+  auto device = std::make_unique<ClosableDevice>(
+      process, LimitDeviceRate(process, drives_[index]->Open(), GetConfig().drive_rate_limit));
+  ClosableDevice* const closable_layer = device.get();
+  BlockStoreOptions store_options = GetConfig().block_store;
+  store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
+  auto store = co_await BlockStore::Open(process, *device, store_options);
+  if (absl::IsNotFound(store.status())) {
+    store = co_await BlockStore::Format(process, *device, store_options);
+  }
+  if (!store.ok()) {
+    open_stores_.erase(label);
+    co_return store.status();
+  }
+  open_stores_[label] = store->get();
+  UpdateStores();
+  co_return StorageDevice{label, *std::move(store), std::move(device), closable_layer};
+}
+
+DeviceInventory StorageNode::ListDevices() {
+  DeviceInventory inventory{.is_complete = true};
+  for (size_t index = 0; index < drives_.size(); ++index) {
+    const auto store = open_stores_.find(GetDriveLabel(index));
+    inventory.is_complete &= store == open_stores_.end()
+                                 ? unlisted_labels_.contains(GetDriveLabel(index))
+                                 : store->second != nullptr;
+  }
+  return inventory;
+}
+
+Task<StatusOr<StorageDevice>> StorageNode::AddDevice(std::string label) {
+  for (size_t index = 0; index < drives_.size(); ++index) {
+    if (GetDriveLabel(index) != label) continue;
+    if (drives_[index]->IsOpen()) co_return absl::UnavailableError("the drive is open");
+    StatusOr<StorageDevice> device = co_await OpenDrive(index);
+    if (device.ok()) unlisted_labels_.erase(label);
+    co_return device;
+  }
+  co_return absl::NotFoundError("no such drive");
+}
+
+void StorageNode::RecordClosedDevice(const std::string& label, const std::string& /*reason*/) {
+  open_stores_.erase(label);
+  UpdateStores();
+}
+
+Task<Status> StorageNode::ForgetDevice(std::string label) {
+  if (!open_stores_.contains(label)) co_return absl::NotFoundError("no such drive");
+  released_labels_.insert(label);
+  if (inserted_labels_.contains(label)) UnlistDrive(label);
+  co_return absl::OkStatus();
+}
+
 Task<> StorageNode::OpenStoresAndServe() {
   SimulatedProcess& process = GetProcess();
+  released_labels_.clear();
+  open_stores_.clear();
   std::vector<StorageDevice> devices;
   for (size_t index = 0; index < drives_.size(); ++index) {
-    std::unique_ptr<Device> device =
-        LimitDeviceRate(process, drives_[index]->Open(), GetConfig().drive_rate_limit);
-    BlockStoreOptions store_options = GetConfig().block_store;
-    store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
-    auto store = co_await BlockStore::Open(process, *device, store_options);
-    if (absl::IsNotFound(store.status())) {
-      store = co_await BlockStore::Format(process, *device, store_options);
-    }
-    if (store.ok()) {
-      devices.push_back({fmt::format("drive-{}", index), *std::move(store), std::move(device)});
+    if (unlisted_labels_.contains(GetDriveLabel(index))) continue;
+    StatusOr<StorageDevice> device = co_await OpenDrive(index);
+    if (device.ok()) {
+      devices.push_back(*std::move(device));
     } else if (is_damaged_) {
-      spdlog::warn("drive-{} does not open: {}", index, store.status().ToString());
+      spdlog::warn("drive-{} does not open: {}", index, device.status().ToString());
     } else {
-      ReportStartError(store.status());
+      ReportStartError(device.status());
     }
   }
   if (devices.empty()) co_return;
-  stores_.clear();
-  for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
   StorageOptions options = GetConfig().storage;
   options.cluster = GetClusterOptions();
   options.name = GetRegisteredName();
   options.rack = rack_;
   options.address = GetAddress();
-  auto server = StorageServer::Start(process, process.GetNetwork(), std::move(devices), options);
+  auto server =
+      StorageServer::Start(process, process.GetNetwork(), *this, std::move(devices), options);
   if (server.ok()) {
     server_ = process.Emplace<std::shared_ptr<StorageServer>>(*std::move(server));
   } else if (!is_damaged_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "simulation/checker/durability_checker.h"
@@ -9,7 +10,7 @@
 namespace petal {
 
 // A storage server with its drives. It formats blank drives when it starts.
-class StorageNode final : public SimulatedNode {
+class StorageNode final : public SimulatedNode, private DeviceHost {
  public:
   using Image = std::vector<DriveImage>;
 
@@ -17,9 +18,16 @@ class StorageNode final : public SimulatedNode {
               size_t index, uint64_t size_factor);
 
   const std::vector<SimulatedDrive*>& GetDrives() const { return drives_; }
+  static std::string GetDriveLabel(size_t index);
+  // Without those that are unlisted or were removed.
+  size_t CountUsedDrives() const;
 
   // The server uses the blank drive from its next start.
   void AddDrive(uint64_t size);
+  // Returns the label of a new blank drive, which the server uses only after `add_device`.
+  std::string InsertDrive(uint64_t size);
+  // As an operator who deletes the drive from the configuration: the next start omits it.
+  void UnlistDrive(const std::string& label) { unlisted_labels_.insert(label); }
 
   // A crash-consistent copy of every drive.
   Image SaveImage() const;
@@ -45,11 +53,24 @@ class StorageNode final : public SimulatedNode {
   void Launch() override;
   void ClearHostMemory() override;
   Task<> OpenStoresAndServe();
+  void UpdateStores();
+  Task<StatusOr<StorageDevice>> OpenDrive(size_t index);
+
+  DeviceInventory ListDevices() override;
+  Task<StatusOr<StorageDevice>> AddDevice(std::string label) override;
+  void RecordClosedDevice(const std::string& label, const std::string& reason) override;
+  Task<Status> ForgetDevice(std::string label) override;
 
   std::function<void(ByteSpan)> on_durable_;
   std::string rack_;
   std::vector<SimulatedDrive*> drives_;
   std::vector<const BlockStore*> stores_;
+  std::set<std::string> inserted_labels_;
+  std::set<std::string> unlisted_labels_;
+  // The running process has forgotten them.
+  std::set<std::string> released_labels_;
+  // By label. A store that is being opened is null.
+  std::map<std::string, const BlockStore*> open_stores_;
   // By store UUID.
   std::map<std::string, HostCounter> host_counters_;
   bool is_damaged_ = false;

@@ -62,6 +62,7 @@ class SimulatedDrive {
 
   // At most one Device is open at a time. It must be destroyed before the drive.
   std::unique_ptr<Device> Open();
+  bool IsOpen() const { return open_device_ != nullptr; }
 
   uint64_t GetSize() const { return size_; }
   DriveOptions& GetOptions() { return options_; }

@@ -26,6 +26,8 @@ class SimulatedProcess final : public EventLoop {
 
   // The clock has a random offset, which changes after a power loss.
   Time GetTime() const override { return Time(clock_offset_ + simulation_.GetElapsedTime()); }
+  // The wall clock, which all processes share.
+  int64_t GetUnixTimeMs() const { return simulation_.GetElapsedTime() / 1ms; }
   TimerId StartTimer(Duration delay, Callback callback) override;
   void CancelTimer(TimerId id) override { simulation_.Cancel(id); }
   uint64_t GetRandom() override { return simulation_.GetRandom().DrawBits(); }

@@ -1,4 +1,5 @@
 #include "metadata/commands/commands.h"
+#include "metadata/commands/device_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -113,10 +114,7 @@ TEST(RegistrationReplayTest, RenumberedStoreDoesNotReplaceOneWithAConflict) {
     register_store("sibling", "drive-0");
     EXPECT_FALSE(FindStoreRecord(state, "absent")->is_replaced());
   }
-  pb::AdminRequest::RemoveServer removal;
-  removal.set_name("storage-0");
-  removal.set_device("drive-0");
-  EXPECT_EQ(FindRemovedDevice(state, removal), FindStoreRecord(state, "absent"));
+  EXPECT_EQ(FindDevice(state, "storage-0", "drive-0"), FindStoreRecord(state, "absent"));
   register_store("blank", "drive-0");
   EXPECT_TRUE(FindStoreRecord(state, "absent")->is_replaced());
 }

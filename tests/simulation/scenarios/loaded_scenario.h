@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <numeric>
 #include <optional>
 
 #include "simulation/scenarios/open_loop.h"
@@ -16,7 +17,7 @@ class LoadedScenario : public Scenario {
       : Scenario(config, GetSlotCount(config)) {}
 
   static int GetSlotCount(const ClusterConfig& config) {
-    return std::min(static_cast<int>(config.storage_count), 32);
+    return std::min(static_cast<int>(std::lcm(config.storage_count, 2)), 32);
   }
 
   void TearDown() override {

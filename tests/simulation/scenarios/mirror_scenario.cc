@@ -5,7 +5,7 @@ namespace petal {
 void MirrorScenario::SetUp() {
   ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
   const pb::SegmentInfo segment = DescribeSegment();
-  ASSERT_EQ(segment.replicas_size(), 2);
+  ASSERT_EQ(segment.replicas_size(), cluster_.GetConfig().cluster.default_copy_count);
   left_ = FindStorage(segment.replicas(0).server());
   right_ = FindStorage(segment.replicas(1).server());
 }

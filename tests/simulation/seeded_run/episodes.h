@@ -48,6 +48,10 @@ Status RunAddServer(Run& run);
 Status RunDrainServer(Run& run);
 Status RunExpulsion(Run& run);
 
+// In device_episodes.cc.
+Status RunDeviceReplacement(Run& run);
+Status RunMaintenance(Run& run);
+
 // In destructive_episodes.cc: one copy is destroyed while another is intact.
 Status RunStorageRollback(Run& run);
 Status RunMetadataRollback(Run& run);

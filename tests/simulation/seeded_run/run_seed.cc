@@ -60,6 +60,8 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"rolling restart", RunRollingRestart},
     {"add server", RunAddServer},
     {"drain server", RunDrainServer},
+    {"device replacement", RunDeviceReplacement},
+    {"maintenance", RunMaintenance},
     {"expulsion", RunExpulsion},
     {"storage rollback", RunStorageRollback},
     {"metadata rollback", RunMetadataRollback},

@@ -10,6 +10,7 @@
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/commands/restore_commands.h"
 #include "metadata/leader/admin/client_listing.h"
+#include "metadata/leader/admin/removal_checks.h"
 #include "metadata/leader/admin/server_trust.h"
 #include "metadata/leader/admin/snapshot_usage.h"
 #include "metadata/leader/capacity/capacity_admission.h"
@@ -30,12 +31,6 @@ constexpr Duration kMaxWait = 500ms;
 constexpr Duration kEndpointTimeout = 2s;
 // Longer than a gateway needs to find a tunnel.
 constexpr Duration kGatewayPingTimeout = 2s;
-
-pb::Command MakeCommand(const pb::AdminRequest& request) {
-  pb::Command command;
-  *command.mutable_admin()->mutable_request() = request;
-  return command;
-}
 
 Status CheckFenced(const DiskState& disk) {
   if (disk.IsFenced()) return absl::OkStatus();
@@ -138,15 +133,6 @@ Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
   co_return absl::OkStatus();
 }
 
-// A removal starts with the expulsion, and its copies may then reveal a reason to refuse it.
-Status AddExpulsionNote(const GlobalState& state, StoreId id, const Status& refusal) {
-  const StoreState* store = state.FindStore(id);
-  if (!absl::IsFailedPrecondition(refusal) || store == nullptr || !store->record.is_expelled())
-    return refusal;
-  return absl::FailedPreconditionError(
-      GetMessage(refusal) + "; it is expelled until it returns, so its other data is being copied");
-}
-
 }  // namespace
 
 Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
@@ -207,6 +193,20 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_cancel_snapshot()) co_return co_await CancelSnapshot(request);
   if (request.has_recover_disk()) co_return co_await Recover(request);
   if (request.has_drain_server()) co_return co_await Drain(request);
+  if (request.has_add_device()) {
+    PETAL_CO_RETURN_IF_ERROR(co_await devices_.AddDevice(request.add_device()));
+    co_return DescribeServer(request.add_device().name(), response);
+  }
+  if (request.has_drain_device()) {
+    PETAL_CO_RETURN_IF_ERROR(co_await devices_.DrainDevice(request));
+    co_return DescribeServer(request.drain_device().name(), response);
+  }
+  if (request.has_set_maintenance()) {
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await membership_.GetMaintenance().HandleRequest(request, response));
+    co_return DescribeServer(request.set_maintenance().name(), response);
+  }
+  if (!request.remove_server().device().empty()) co_return co_await devices_.RemoveDevice(request);
   if (request.has_remove_server()) co_return co_await RemoveServer(request);
   if (request.has_trust_servers())
     co_return co_await TrustStorageServers(context_, servers_, monitor_, request, response);
@@ -261,7 +261,7 @@ Task<Status> AdminService::ReplaceMetadataServer(
 }
 
 Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
-  pb::Command command = MakeCommand(request);
+  pb::Command command = MakeAdminCommand(request);
   if (request.has_revoke_credentials()) {
     command.mutable_admin()->set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   }
@@ -307,7 +307,7 @@ Task<Status> AdminService::WaitForDisk(std::string name,
 Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
                                       pb::AdminResponse& response) {
   const GlobalState& state = context_.state;
-  PETAL_CO_RETURN_IF_ERROR(co_await creator_.CreateDisk(MakeCommand(request)));
+  PETAL_CO_RETURN_IF_ERROR(co_await creator_.CreateDisk(MakeAdminCommand(request)));
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.create_disk().name()));
   *response.add_disks() = reporter_.DescribeDisk(*disk, false);
   co_return absl::OkStatus();
@@ -350,7 +350,7 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
   const GlobalState& state = context_.state;
   const pb::AdminRequest::AttachDisk& attach = request.attach_disk();
   const std::string disk_name = GetDiskName(attach.name());
-  PETAL_CO_RETURN_IF_ERROR(PrepareAdminCommand(state, MakeCommand(request).admin()).status());
+  PETAL_CO_RETURN_IF_ERROR(PrepareAdminCommand(state, MakeAdminCommand(request).admin()).status());
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
   PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(attach.gateway(), disk->record.id()));
   PETAL_CO_RETURN_IF_ERROR(CheckAttachOptions(state, attach));
@@ -473,7 +473,7 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
   if (gives_up_conflicts) {
-    pb::Command command = MakeCommand(request);
+    pb::Command command = MakeAdminCommand(request);
     command.mutable_admin()->set_gives_up_conflicts(true);
     co_return co_await context_.log.Commit(std::move(command));
   }
@@ -487,6 +487,12 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   co_return co_await WaitForDisk(name, advance);
 }
 
+Status AdminService::DescribeServer(const std::string& name, pb::AdminResponse& response) const {
+  PETAL_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(context_.state, name));
+  *response.add_servers() = reporter_.DescribeServer(*server);
+  return absl::OkStatus();
+}
+
 Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   const pb::AdminRequest::DrainServer& drain = request.drain_server();
   // The check must see every earlier drain.
@@ -497,64 +503,10 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   co_return co_await Commit(request);
 }
 
-Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
-  const GlobalState& state = context_.state;
-  PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
-  for (const SegmentId id : state.stores.at(store).segments) {
-    if (state.HasConflict(store, id)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{0} holds acknowledged writes that disk \"{1}\" lacks; give them up with `petal disk "
-          "recover {1} --accept-data-loss`",
-          state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
-    }
-    const SegmentConfig& config = state.FindSegment(id)->config;
-    const bool may_complete_merge =
-        config.HasMergingReplica() &&
-        context_.damage.MayHoldLastCopy(id, config, store, /*gives_up_unreadable=*/false);
-    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable && !may_complete_merge) continue;
-    return absl::FailedPreconditionError(
-        fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
-                    "disk recover {1} --accept-data-loss`",
-                    state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
-  }
-  return absl::OkStatus();
-}
-
-Status AdminService::CheckHoldsNoOnlyIntactBlock(StoreId store) const {
-  const GlobalState& state = context_.state;
-  for (const SegmentId id : state.stores.at(store).segments) {
-    const std::optional<DamageReports::Damage> damage = context_.damage.FindDamage(id);
-    if (!damage || damage->is_lost) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "{0} may hold the only copy of damaged blocks of disk \"{1}\"; start it, or wait until "
-        "health is unavailable and run `petal disk recover {1} --accept-data-loss`",
-        state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
-  }
-  return absl::OkStatus();
-}
-
 Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   const GlobalState& state = context_.state;
   const std::string& name = request.remove_server().name();
   const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
-  const pb::StoreRecord* device = FindRemovedDevice(state, request.remove_server());
-  if (device != nullptr && !state.HasSeenKey(request.idempotency_key())) {
-    const StoreId id = device->id();
-    const std::string label = device->label();
-    if (!monitor_.IsDown(id)) {
-      co_return absl::FailedPreconditionError(fmt::format(
-          "device {} of {} is in use; restart the server without it first", label, name));
-    }
-    PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(id));
-    Status refusal = CheckHoldsNoOnlyIntactBlock(id);
-    // The other blocks need their second copy, without which `disk recover` gives up no replica.
-    if (!refusal.ok() && !device->is_expelled()) {
-      std::string event = fmt::format("an operator expelled device {} of {}", label, name);
-      PETAL_CO_RETURN_IF_ERROR(
-          co_await membership_.SetExpelled(std::vector<StoreId>(1, id), true, std::move(event)));
-    }
-    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, id, refusal));
-  }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);
   if (!absl::IsUnavailable(status) || server == nullptr) co_return status;
@@ -568,7 +520,8 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
               ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
               : fmt::format("a new leader is still waiting for {}; try again shortly", name));
     }
-    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(store)));
+    PETAL_CO_RETURN_IF_ERROR(
+        AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(context_, monitor_, reporter_, store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
   if (stores.empty() || server->is_draining()) co_return status;

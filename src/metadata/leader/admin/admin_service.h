@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "metadata/leader/admin/device_service.h"
 #include "metadata/leader/admin/disk_creator.h"
 #include "metadata/leader/admin/disk_recoverer.h"
 
@@ -46,9 +47,7 @@ class AdminService {
   Task<Status> ReplaceMetadataServer(const pb::AdminRequest::ReplaceMetadataServer& request);
   Task<Status> Drain(const pb::AdminRequest& request);
   Task<Status> RemoveServer(const pb::AdminRequest& request);
-  // `store` is down.
-  Status CheckHoldsNoOnlyCopy(StoreId store) const;
-  Status CheckHoldsNoOnlyIntactBlock(StoreId store) const;
+  Status DescribeServer(const std::string& name, pb::AdminResponse& response) const;
   Status CheckGatewayConnected(const std::string& gateway, DiskId disk);
 
   // Polls `check` on the disk for a short time while it returns Unavailable.
@@ -64,6 +63,7 @@ class AdminService {
   DiskCreator creator_;
   StatusReporter reporter_;
   DiskRecoverer recoverer_;
+  DeviceService devices_{context_, monitor_, servers_, membership_, reporter_};
 };
 
 }  // namespace petal

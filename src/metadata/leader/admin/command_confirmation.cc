@@ -37,7 +37,7 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_cancel_snapshot()) return request.cancel_snapshot().disk();
   if (request.has_delete_snapshot()) return request.delete_snapshot().disk();
   if (request.has_revoke_credentials() || request.has_drain_server() ||
-      request.has_remove_server()) {
+      request.has_drain_device() || request.has_remove_server()) {
     return "";
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/parse.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/membership/straggler_policy.h"
 #include "protocol/fill_limits.h"
@@ -153,8 +154,21 @@ void ProblemFinder::AddServerProblems(const pb::ServerRecord& server, ProblemSet
   const GlobalState& state = context_.state;
   const std::set<StoreId>& stores = state.server_stores.at(server.id());
   const bool is_up = std::ranges::any_of(stores, [&](StoreId id) { return monitor_.IsUp(id); });
+  const bool is_in_maintenance = server.maintenance_epoch() != 0;
+  if (is_in_maintenance) {
+    const Duration time_left =
+        std::chrono::ceil<std::chrono::minutes>(GetMaintenanceTimeLeft(context_, server));
+    problems.insert(
+        {.kind = kServerMaintenance, .node = server.name(), .detail = FormatDuration(time_left)});
+  }
   for (const StoreId id : stores) {
     if (state.stores.at(id).record.is_replaced()) continue;
+    if (const pb::StoreRecord& record = state.stores.at(id).record; IsStoreDraining(record)) {
+      const bool is_failing = record.drain_state() == pb::StoreRecord::DRAINING_AS_FAILING;
+      problems.insert(MakeDeviceProblem(state, is_failing ? kDeviceFailing : kDeviceDraining, id,
+                                        state.HoldsData(id) ? "draining" : "drained"));
+    }
+    if (is_in_maintenance && !is_up) continue;
     const StoreExclusions& exclusions = monitor_.GetExclusions(id);
     const Exclusion* absence = exclusions.FindAbsence();
     if (monitor_.IsDown(id) && is_up) {

@@ -242,6 +242,7 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
   bool is_up = false;
   bool is_expelled = true;
   bool holds_data = false;
+  bool is_handed_over = false;
   for (const StoreId id : state.server_stores.at(server.id())) {
     const StoreState& store = state.stores.at(id);
     if (store.record.is_replaced() && !state.HoldsData(id)) continue;
@@ -252,13 +253,22 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
     pb::DeviceInfo& device = *info.add_devices();
     device.set_label(store.record.label());
     device.set_address(store.record.address());
-    device.set_state(is_out ? "expelled" : monitor_.IsUp(id) ? "up" : "down");
+    device.set_state(is_out                           ? "expelled"
+                     : !monitor_.IsUp(id)             ? "down"
+                     : !IsStoreDraining(store.record) ? "up"
+                     : state.HoldsData(id)            ? "draining"
+                                                      : "drained");
+    is_handed_over |= monitor_.GetExclusions(id).Contains(ExclusionReason::kMaintenance);
     device.set_capacity_bytes(store.record.capacity_bytes());
     device.set_used_bytes(context_.placement.stores.at(id).used_bytes);
     device.set_scrub_progress(reports_.GetScrubProgress(id));
     device.set_replica_count(static_cast<uint32_t>(store.segments.size()));
   }
-  if (!is_up) {
+  info.set_maintenance_seconds_left(GetMaintenanceTimeLeft(context_, server) / 1s);
+  if (server.maintenance_epoch() != 0 && (is_handed_over || !is_up) && !is_expelled &&
+      !server.is_draining()) {
+    info.set_state("maintenance");
+  } else if (!is_up) {
     info.set_state(is_expelled ? "expelled" : "down");
   } else if (server.is_draining()) {
     info.set_state(holds_data ? "draining" : "drained");

@@ -9,6 +9,8 @@ namespace petal {
 
 Status AdmitDrain(LeaderContext& context, const StoreMonitor& monitor,
                   const pb::ServerRecord& server);
+Status AdmitDeviceDrain(LeaderContext& context, const StoreMonitor& monitor,
+                        const pb::StoreRecord& device);
 
 // Accepts every valid request that does not raise the copy count.
 Status AdmitConversion(LeaderContext& context, const StoreMonitor& monitor,

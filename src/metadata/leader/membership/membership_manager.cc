@@ -111,6 +111,7 @@ Task<> MembershipManager::UpdateExpulsions() {
       if (monitor_.GetFacts(id).MayJoin() && !store.record.is_replaced())
         returned[server].push_back(id);
     } else if (const Exclusion* absence = monitor_.GetExclusions(id).FindAbsence()) {
+      if (state.servers.at(server).maintenance_epoch() != 0) continue;
       if (monitor_.IsDown(id)) down_servers.insert(server);
       const Duration absence_time = context_.GetTime() - absence->start_time;
       if (absence_time > timeout) overdue[server].push_back(id);
@@ -124,9 +125,12 @@ Task<> MembershipManager::UpdateExpulsions() {
   if (context_.space.GetTotals().data_bytes < kMaxFill * up_capacity_bytes) {
     for (const ServerId server : long_held_servers) held_servers_.erase(server);
   }
-  context_.held_servers = held_servers_;
+  std::set<ServerId>& postponed_servers = context_.held_servers.emplace(held_servers_);
+  for (const auto& [id, server] : state.servers) {
+    if (server.maintenance_epoch() != 0) postponed_servers.insert(id);
+  }
 
-  if (early_evacuation_.UpdateStores(held_servers_, up_servers.size())) RequestPlanning();
+  if (early_evacuation_.UpdateStores(postponed_servers, up_servers.size())) RequestPlanning();
   for (const bool is_expelled : {true, false}) {
     for (const auto& entry : is_expelled ? overdue : returned) {
       if (held_servers_.contains(entry.first) || !state.servers.contains(entry.first)) continue;

@@ -2,6 +2,7 @@
 
 #include "metadata/leader/membership/early_evacuation.h"
 #include "metadata/leader/membership/expulsion_fence.h"
+#include "metadata/leader/membership/server_maintenance.h"
 #include "metadata/leader/reconfiguration/reconciler.h"
 #include "runtime/semaphore.h"
 
@@ -20,6 +21,8 @@ class MembershipManager {
 
   // The servers whose expulsion is held because too many are down at once.
   const std::set<ServerId>& GetHeldServers() const { return held_servers_; }
+
+  ServerMaintenance& GetMaintenance() { return maintenance_; }
 
   // Held from planning a change of disks or rings until it is committed.
   Semaphore& GetPlacementLock() { return placement_lock_; }
@@ -42,6 +45,7 @@ class MembershipManager {
   StoreMonitor& monitor_;
   ExpulsionFence fence_;
   EarlyEvacuation early_evacuation_{context_, monitor_};
+  ServerMaintenance maintenance_{context_, monitor_};
   const Reconciler& reconciler_;
   Semaphore placement_lock_;
   std::set<ServerId> held_servers_;

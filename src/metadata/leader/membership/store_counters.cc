@@ -24,8 +24,12 @@ void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat,
   // The first heartbeat may come seconds after the registration, if many servers start together.
   const Epoch incarnation = state.store_boots.at(heartbeat.id()).incarnation;
   if (counters.incarnation != incarnation) RecordBoot(first_heartbeats_[heartbeat.id()], now);
-  counters = {incarnation, heartbeat.commit_counter(), heartbeat.repair_bytes(),
-              heartbeat.utilization(), heartbeat.has_repair_headroom()};
+  counters = {incarnation,
+              heartbeat.commit_counter(),
+              heartbeat.repair_bytes(),
+              heartbeat.utilization(),
+              heartbeat.has_repair_headroom(),
+              heartbeat.restored_block_count()};
   PlacementStore& planned = placement.stores.at(heartbeat.id());
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
   if (!heartbeat.includes_disk_usages()) return;

@@ -20,6 +20,7 @@ class StoreCounters {
     uint64_t repair_bytes = 0;
     double utilization = 0;
     bool has_repair_headroom = false;
+    uint64_t restored_block_count = 0;
   };
 
   Counters Get(StoreId store) const {

@@ -97,8 +97,8 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
                    .liveness = exclusions.is_known ? Liveness::kUp : Liveness::kUnknown};
   if (exclusions.rows.empty()) return facts;
   if (exclusions.FindOutage() != nullptr) facts.liveness = Liveness::kDown;
-  facts.is_avoided = exclusions.Contains(kStopping) || exclusions.Contains(kSlow);
-  facts.is_straggler = facts.is_avoided && !exclusions.Contains(kStopping);
+  facts.is_avoided = exclusions.IsHandingOver() || exclusions.Contains(kSlow);
+  facts.is_straggler = facts.is_avoided && !exclusions.IsHandingOver();
   facts.is_delayed = exclusions.Contains(kFlapping);
   const Exclusion* absence = exclusions.FindAbsence();
   facts.is_long_down = absence != nullptr && context_.GetTime() - absence->start_time >
@@ -182,7 +182,8 @@ std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores
     if (summarize(exclusions) == old_summary) continue;
     excluded_stores_.erase(store);
     if (!exclusions.rows.empty()) excluded_stores_.insert(store);
-    context_.placement.stores.at(store).is_up = !IsDown(store);
+    context_.placement.stores.at(store).is_up =
+        !IsDown(store) && !exclusions.Contains(kMaintenance);
     if (const Exclusion* delay = exclusions.Find(kFlapping);
         delay != nullptr && delay->start_time == now) {
       MarkCovered("metadata.rejoin_delayed");
@@ -223,7 +224,9 @@ void StoreMonitor::Exclude(const std::vector<StoreId>& stores, ExclusionReason r
                 [&](StoreId id) { return context_.state.stores.at(id).record.is_expelled(); });
   if (excluded.empty() || was_down) return;
   const std::string name = DescribeStores(excluded);
-  if (reason == kStopping) {
+  if (reason == kMaintenance) {
+    MarkCovered("metadata.maintenance");
+  } else if (reason == kStopping) {
     for (const StoreId store : excluded) ReportOnlyCopies(store);
   } else if (reason == kSlow) {
     context_.log.AddEvent(fmt::format("{} is bypassed: {}", name, detail));

@@ -21,6 +21,7 @@ struct SpareRank {
   bool is_out_of_space;
   // The device could not hold the whole segment.
   bool lacks_space;
+  bool is_leaving;
   bool is_second_choice;
   // Beyond kMaxFill, with the whole segment.
   double excess_fill;
@@ -101,6 +102,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
     const double fill = context_.space.PredictFill(store, id.disk);
     const SpareRank rank{context_.space.IsOutOfSpace(store),
                          fill > kMaxEvacuationFill,
+                         candidate.is_leaving,
                          is_second_choice,
                          std::max(0.0, fill - kMaxFill),
                          added_load_counts_[store],

@@ -93,6 +93,22 @@ void AppendAbsentPeers(const GlobalState& state, const ServerSession& session,
   peers.AppendToString(layers.mutable_record());
 }
 
+std::vector<StoreId> ListUnlistedStores(const GlobalState& state,
+                                        const pb::RegisterServer& request) {
+  std::vector<StoreId> stores;
+  const pb::ServerRecord* server = state.FindServer(request.name());
+  if (server == nullptr || !request.has_opened_all_devices()) return stores;
+  for (const StoreId id : state.server_stores.at(server->id())) {
+    const pb::StoreRecord& record = state.stores.at(id).record;
+    // A process at another address may be a second one with the same name.
+    if (record.first_thread_address() == request.first_thread_address() &&
+        std::ranges::count(request.process_store_uuids(), record.uuid()) == 0) {
+      stores.push_back(id);
+    }
+  }
+  return stores;
+}
+
 }  // namespace
 
 ServerSessions::ServerSessions(LeaderContext& context, StoreMonitor& monitor,
@@ -262,6 +278,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   }
   ServerSession& session =
       sessions_[request.address()] = {request.address(), channel, stores, state.epoch};
+  session.unlisted_stores = ListUnlistedStores(state, request);
   channel_sessions_[channel.get()] = &session;
   for (const StoreId store : stores) store_sessions_[store] = &session;
   for (const pb::RegisterServer::Store& store : request.stores()) {

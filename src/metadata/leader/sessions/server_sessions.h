@@ -34,6 +34,8 @@ struct ServerSession {
   size_t sent_revocation_count = 0;
   // The labels of its working devices that were removed from the cluster.
   std::vector<std::string> removed_labels;
+  // The stores that its server had, and that are on none of its present devices.
+  std::vector<StoreId> unlisted_stores;
 };
 
 // Registers storage servers and keeps them informed of the segments that they hold.

@@ -1,0 +1,188 @@
+#include "daemon/storage_devices.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "daemon/blocking_call.h"
+#include "protocol/error_codes.h"
+#include "runtime/uring/uring_device.h"
+
+namespace petal {
+namespace {
+
+// A device that this process has just retired is closed within this time.
+constexpr Duration kAddedDeviceLockTimeout = 2s;
+
+bool IsConfigurationMistake(const Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
+         absl::IsPermissionDenied(status) || absl::IsUnimplemented(status);
+}
+
+// Erasing is a remedy only for content that was read without an error, and is damaged.
+std::string DescribeRemedy(const std::filesystem::path& path, const Status& status) {
+  if (!absl::IsDataLoss(status))
+    return "correct that or replace the device, and restart this server";
+  return fmt::format(
+      "once 'petal status' shows no disk as unavailable, replace it or run 'petal storage format "
+      "--erase-data {}', and restart this server",
+      path.string());
+}
+
+// The command would repeat a request that fails with Unavailable, and has lost no data.
+Status ConvertAdditionError(const Status& status) {
+  if (absl::IsNotFound(status) || absl::IsResourceExhausted(status) || IsInUse(status))
+    return status;
+  return absl::FailedPreconditionError(status.message());
+}
+
+}  // namespace
+
+Status DeviceTable::BeginOpen(const DeviceConfig& device) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [label, entry] : entries_) {
+    if (label == device.label && entry.state != State::kClosed)
+      return absl::UnavailableError(fmt::format("device {} is still being opened", label));
+    if (device.is_added && label != device.label && entry.state == State::kOpen &&
+        IsSameDevice(entry.path, device.path)) {
+      return absl::AlreadyExistsError(
+          fmt::format("the server already uses {} as its device {}", device.label, label));
+    }
+  }
+  Entry& entry = entries_[device.label];
+  entry.path = device.path;
+  entry.state = State::kOpening;
+  return absl::OkStatus();
+}
+
+void DeviceTable::RecordOpen(const std::string& label) {
+  const std::lock_guard lock(mutex_);
+  entries_.at(label).state = State::kOpen;
+  entries_.at(label).is_member = true;
+}
+
+void DeviceTable::RecordFailure(const std::string& label, const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_.at(label);
+  entry.state = State::kClosed;
+  entry.failure = reason;
+  if (!entry.is_member) entries_.erase(label);
+}
+
+bool DeviceTable::SetMembership(const std::string& label, bool is_member) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(label);
+  if (entry == entries_.end()) return false;
+  entry->second.is_member = is_member;
+  if (!is_member && entry->second.state == State::kClosed) entries_.erase(entry);
+  return true;
+}
+
+DeviceInventory DeviceTable::ListDevices() {
+  const std::lock_guard lock(mutex_);
+  DeviceInventory inventory{.is_complete = true};
+  for (const auto& [label, entry] : entries_) {
+    if (entry.state != State::kOpen) inventory.is_complete = false;
+    if (entry.state == State::kClosed) inventory.failures[label] = entry.failure;
+  }
+  return inventory;
+}
+
+Task<ThreadDevices::OpenResult> ThreadDevices::OpenDevice(const DeviceConfig& device) {
+  return OpenStorageDevice(loop_, device, daemon_.config, daemon_.cluster, *daemon_.registry,
+                           *daemon_.host_counters, pending_stores_.emplace_back());
+}
+
+Task<> ThreadDevices::OpenDeviceInto(const DeviceConfig& device, Future<OpenResult>& result) {
+  OpenResult opened = co_await OpenDevice(device);
+  if (opened.ok()) daemon_.devices.RecordOpen(device.label);
+  result.GetSetter()(std::move(opened));
+}
+
+Task<StatusOr<std::vector<StorageDevice>>> ThreadDevices::OpenConfiguredDevices(
+    uint32_t thread_index) {
+  const StorageConfig& config = daemon_.config;
+  std::deque<std::pair<const DeviceConfig*, Future<OpenResult>>> results;
+  TaskScope tasks;
+  for (size_t index = thread_index; index < config.devices.size(); index += config.thread_count) {
+    const DeviceConfig& device = config.devices[index];
+    tasks.Spawn(OpenDeviceInto(device, results.emplace_back(&device, loop_).second));
+  }
+  Status status;
+  std::vector<StorageDevice> devices;
+  for (auto& entry : results) {
+    const DeviceConfig& device = *entry.first;
+    Future<OpenResult>& result = entry.second;
+    OpenResult opened = co_await result;
+    if (opened.ok()) {
+      devices.push_back(*std::move(opened));
+      continue;
+    }
+    const Status& failure = opened.status();
+    // Only a running server can forget an added device.
+    if (IsConfigurationMistake(failure) && !device.is_added) {
+      status.Update(failure);
+      continue;
+    }
+    spdlog::error("continuing without a device: {}; {}", GetMessage(failure),
+                  DescribeRemedy(device.path, failure));
+    daemon_.devices.RecordFailure(device.label, GetMessage(failure));
+    if (daemon_.devices.ListDevices().failures.size() < config.devices.size()) continue;
+    status = absl::UnavailableError(
+        fmt::format("none of the devices of {} is usable: {}{}", config.name, GetMessage(failure),
+                    absl::IsNotFound(failure) ? ", or set device_files.size to create files" : ""));
+  }
+  PETAL_CO_RETURN_IF_ERROR(status);
+  co_return devices;
+}
+
+DeviceInventory ThreadDevices::ListDevices() {
+  DeviceInventory inventory = daemon_.devices.ListDevices();
+  inventory.store_uuids = daemon_.registry->ListUuids();
+  return inventory;
+}
+
+Task<ThreadDevices::OpenResult> ThreadDevices::OpenAddedDevice(const DeviceConfig& device) {
+  if (device.label.starts_with('~') || device.label.find('\n') != std::string::npos)
+    co_return absl::InvalidArgumentError(
+        "a device's path cannot start with '~', or have a newline");
+  auto lock = StartBlockingCall(
+      std::bind_front(WaitForDeviceLock, device.path.string(), kAddedDeviceLockTimeout));
+  const Status lock_status = co_await WaitForBlockingCall(loop_, lock);
+  if (absl::IsFailedPrecondition(lock_status)) co_return MakeInUseError(GetMessage(lock_status));
+  daemon_.registry->ExpectDevice(device.label);
+  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice opened, co_await OpenDevice(device));
+  auto addition = StartBlockingCall(
+      std::bind_front(&AddedDevices::AddLabel, daemon_.added_devices, device.label));
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForBlockingCall(loop_, addition));
+  co_return opened;
+}
+
+Task<StatusOr<StorageDevice>> ThreadDevices::AddDevice(std::string label) {
+  const DeviceConfig device = daemon_.config.DescribeAddedDevice(label);
+  PETAL_CO_RETURN_IF_ERROR(daemon_.devices.BeginOpen(device));
+  OpenResult opened = co_await OpenAddedDevice(device);
+  if (!opened.ok()) {
+    RecordClosedDevice(label, GetMessage(opened.status()));
+    co_return ConvertAdditionError(opened.status());
+  }
+  daemon_.devices.RecordOpen(label);
+  co_return opened;
+}
+
+void ThreadDevices::RecordClosedDevice(const std::string& label, const std::string& reason) {
+  daemon_.registry->ForgetDevice(label);
+  daemon_.devices.RecordFailure(label, reason);
+}
+
+Task<Status> ThreadDevices::ForgetDevice(std::string label) {
+  auto removal =
+      StartBlockingCall(std::bind_front(&AddedDevices::RemoveLabel, daemon_.added_devices, label));
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForBlockingCall(loop_, removal));
+  if (daemon_.devices.SetMembership(label, false)) co_return absl::OkStatus();
+  co_return absl::NotFoundError("the server has no such device");
+}
+
+}  // namespace petal

@@ -1,0 +1,107 @@
+#include "storage/device_changer.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "protocol/error_codes.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kIdlePollInterval = 20ms;
+
+}  // namespace
+
+Task<> DeviceChanger::AnswerRequest(pb::Request request, Responder responder) {
+  Status status;
+  if (request.has_open_device()) {
+    status = co_await OpenDevice(request.open_device());
+  } else if (request.has_release_device()) {
+    status = co_await ReleaseDevice(request.release_device());
+  } else {
+    // It closes the channel that is delivering the request.
+    co_await Sleep(loop_, Duration::zero());
+    status = CloseDevice(request.close_device());
+  }
+  responder.SendStatus(status);
+}
+
+LocalStore* DeviceChanger::FindStore(const std::string& label) const {
+  for (const auto& store : stores_.GetStores()) {
+    if (store->GetDevice().label == label) return store.get();
+  }
+  return nullptr;
+}
+
+Task<Status> DeviceChanger::OpenDevice(const std::string& label) {
+  if (const auto refusal = refusals_.extract(label)) co_return refusal.mapped();
+  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice device, co_await host_.AddDevice(label));
+  const StatusOr<LocalStore*> store = delegate_.AddStore(std::move(device));
+  if (!store.ok()) {
+    host_.RecordClosedDevice(label, GetMessage(store.status()));
+    co_return store.status();
+  }
+  MarkCovered("storage.add_device");
+  spdlog::info("device {} is added", label);
+  joining_stores_.insert(*store);
+  co_return absl::OkStatus();
+}
+
+Status DeviceChanger::CloseDevice(const std::string& label) {
+  LocalStore* store = FindStore(label);
+  if (store == nullptr) return absl::NotFoundError("this thread has no such device");
+  if (store->GetHealth().ok() && (store->GetId() != 0 || joining_stores_.contains(store))) {
+    return absl::UnavailableError(fmt::format(
+        "device {} works, but the leader does not use it; check `petal status`", label));
+  }
+  if (store->GetId() != 0 && store->CountOnlyCopies() != 0) {
+    return MakeInUseError(fmt::format(
+        "the failed device {} holds the only copy of data; restart its server to open it again",
+        label));
+  }
+  RetireStore(*store, "it was closed for its replacement");
+  return absl::OkStatus();
+}
+
+Task<Status> DeviceChanger::ReleaseDevice(const std::string& label) {
+  // Another thread may have made the host forget it.
+  const Status status = co_await host_.ForgetDevice(label);
+  LocalStore* store = FindStore(label);
+  if (store == nullptr || (!status.ok() && !absl::IsNotFound(status))) co_return status;
+  released_stores_.insert(store);
+  if (store->GetId() == 0) RetireStore(*store, "it was removed");
+  co_return absl::OkStatus();
+}
+
+void DeviceChanger::HandleRegistration(LocalStore& store, const Status& result) {
+  const bool was_joining = joining_stores_.erase(&store) != 0;
+  if (result.ok() || (!was_joining && !released_stores_.contains(&store))) return;
+  RetireStore(store, GetMessage(result));
+  if (was_joining) tasks_.Spawn(ReverseAddition(store.GetDevice().label, result));
+}
+
+Task<> DeviceChanger::ReverseAddition(std::string label, Status refusal) {
+  refusals_[label] = absl::FailedPreconditionError(
+      fmt::format("device {} is refused: {}", label, GetMessage(refusal)));
+  const Status status = co_await host_.ForgetDevice(label);
+  if (!status.ok()) spdlog::error("cannot forget device {}: {}", label, GetMessage(status));
+}
+
+void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
+  MarkCovered("storage.retire_store");
+  joining_stores_.erase(&store);
+  released_stores_.erase(&store);
+  host_.RecordClosedDevice(store.GetDevice().label, reason);
+  delegate_.RetireStore(store);
+  tasks_.Spawn(CloseWhenIdle(store));
+}
+
+// Closing a device waits for its operations, so a hung one would block the thread.
+Task<> DeviceChanger::CloseWhenIdle(LocalStore& store) {
+  while (store.GetMonitor().HasPendingOperation()) co_await Sleep(loop_, kIdlePollInterval);
+  store.GetDevice().closable_layer->Close();
+  spdlog::info("device {} is closed", store.GetDevice().label);
+}
+
+}  // namespace petal

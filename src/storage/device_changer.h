@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "protocol/channel.h"
+#include "storage/store_set.h"
+
+namespace petal {
+
+// Opens and closes the devices of a running storage thread at the leader's request.
+class DeviceChanger {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    // Starts the store, and registers it with the leader once its boot is durable.
+    virtual StatusOr<LocalStore*> AddStore(StorageDevice device) = 0;
+    // Stops the store for good, and registers the others without it. The object stays valid.
+    virtual void RetireStore(LocalStore& store) = 0;
+  };
+
+  DeviceChanger(EventLoop& loop, DeviceHost& host, const StoreSet& stores, Delegate& delegate)
+      : loop_(loop), host_(host), stores_(stores), delegate_(delegate) {}
+
+  // Answers open_device, close_device and release_device.
+  void HandleRequest(const pb::Request& request, Responder responder) {
+    tasks_.Spawn(AnswerRequest(request, std::move(responder)));
+  }
+  // Call it with the leader's decision on each store of a registration. It may retire `store`.
+  void HandleRegistration(LocalStore& store, const Status& result);
+
+ private:
+  Task<> AnswerRequest(pb::Request request, Responder responder);
+  Task<Status> OpenDevice(const std::string& label);
+  Status CloseDevice(const std::string& label);
+  Task<Status> ReleaseDevice(const std::string& label);
+  LocalStore* FindStore(const std::string& label) const;
+  void RetireStore(LocalStore& store, const std::string& reason);
+  Task<> CloseWhenIdle(LocalStore& store);
+  Task<> ReverseAddition(std::string label, Status refusal);
+
+  EventLoop& loop_;
+  DeviceHost& host_;
+  const StoreSet& stores_;
+  Delegate& delegate_;
+  // The added stores on which the leader has not yet decided.
+  std::set<const LocalStore*> joining_stores_;
+  // The stores to retire once the leader has forgotten them.
+  std::set<const LocalStore*> released_stores_;
+  // By label, why the leader has refused an added store. The next open_device returns it.
+  std::map<std::string, Status> refusals_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

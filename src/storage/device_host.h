@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "blockstore/block_store.h"
+#include "runtime/closable_device.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// An open block store and the device under it.
+struct StorageDevice {
+  // Unique within the server and stable over restarts, such as the device's path. A store with a
+  // new UUID under a known label replaces the earlier one.
+  std::string label;
+  std::unique_ptr<BlockStore> store;
+  std::unique_ptr<Device> device;  // Destroyed before `store`.
+  // A layer of `device` through which all operations of `store` pass.
+  ClosableDevice* closable_layer = nullptr;
+};
+
+// The devices of all threads of a storage server.
+struct DeviceInventory {
+  std::vector<std::string> store_uuids;
+  // By label, why each device that did not open was left out.
+  std::map<std::string, std::string> failures;
+  // The server has no store beside `store_uuids`.
+  bool is_complete = false;
+};
+
+// One thread's access to the devices of its process.
+class DeviceHost {
+ public:
+  virtual ~DeviceHost() = default;
+
+  virtual DeviceInventory ListDevices() = 0;
+  // Opens the store at `label`, which a blank file gets first, and durably makes the device one of
+  // the server's. Returns Unavailable while any thread has that label open, or is opening it.
+  virtual Task<StatusOr<StorageDevice>> AddDevice(std::string label) = 0;
+  // The device stays one of the server's, and is reported with `reason`.
+  virtual void RecordClosedDevice(const std::string& label, const std::string& reason) = 0;
+  // Durably reverses AddDevice, and ends the reports of the device. Returns NotFound if the server
+  // has no such device.
+  virtual Task<Status> ForgetDevice(std::string label) = 0;
+};
+
+}  // namespace petal

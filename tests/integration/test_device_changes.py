@@ -1,0 +1,182 @@
+"""Adding, draining and replacing the devices of running servers, and maintenance, under load."""
+
+import mmap
+import os
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from local_cluster import KIB, MIB, LocalCluster, run_petal, wait_until
+from nbd_io import has_pattern, write_pattern
+from test_program_interface import get_error_code
+from verified_load import DISK_SIZE, VerifiedLoad
+
+NODE = "storage-0"
+DEVICE_SIZE = 128 * MIB
+
+
+def create_cluster(cluster: LocalCluster, copy_count: int, *options: object) -> str:
+    """Returns the URI of an empty disk."""
+    cluster.create("--devices", 2, "--threads", 2, "--device-size", DEVICE_SIZE, "--copies",
+                   copy_count, "--metadata-servers", 1, *options)
+    return cluster.create_attached_disk("vm", DISK_SIZE)
+
+
+def get_server(cluster: LocalCluster) -> Any:
+    return next(server for server in cluster.run_json("server", "list") if server["name"] == NODE)
+
+
+def list_devices(cluster: LocalCluster) -> dict[str, Any]:
+    return {device["label"]: device for device in get_server(cluster)["devices"]}
+
+
+def list_problem_kinds(cluster: LocalCluster) -> set[str]:
+    return {problem["kind"] for problem in cluster.run_json("status")["problem_details"]}
+
+
+def wait_for_no_problems(cluster: LocalCluster) -> None:
+    cluster.wait_until_healthy()
+    wait_until(lambda: not list_problem_kinds(cluster), "the status has no problem")
+
+
+def create_blank_file(path: Path) -> Path:
+    path.touch()
+    os.truncate(path, DEVICE_SIZE)
+    return path
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_device_is_replaced_without_a_restart(new_cluster: LocalCluster, copy_count: int) -> None:
+    cluster = new_cluster
+    with VerifiedLoad([create_cluster(cluster, copy_count)]) as load:
+        load.wait_for_progress()
+        old_path = cluster.directory / NODE / "data/device-0"
+        new_label = str(create_blank_file(old_path.with_name("device-new")))
+        for _ in range(2):
+            assert cluster.run_json("server", "add-device", NODE, new_label)["state"] == "up"
+            device = cluster.run_json("server", "drain", NODE, "--device", "data/device-0")
+            assert (device["state"], device["replica_count"]) == ("drained", 0)
+        cluster.run("server", "remove", NODE, "--device", "data/device-0")
+        cluster.wait_for_log(NODE, "device data/device-0 is closed")
+        wait_for_no_problems(cluster)
+        assert list_devices(cluster)[new_label]["replica_count"] > 0
+
+        assert "removed" in cluster.get_error("server", "add-device", NODE, "data/device-0")
+        wait_until(lambda: cluster.read_log(NODE).count("is closed") == 2, "the device is closed")
+        run_petal("storage", "format", "--erase-data", old_path)
+        cluster.run("server", "add-device", NODE, "data/device-0")
+        cluster.wait_until_healthy()
+        cluster.manage("start-node", NODE)
+        load.wait_for_progress()
+        wait_for_no_problems(cluster)
+        assert set(list_devices(cluster)) == {"data/device-0", "data/device-1", new_label}
+
+
+def test_device_with_data_is_refused_and_unchanged(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    create_cluster(cluster, 2)
+    directory = cluster.directory / NODE / "data"
+    for name, offset in [("device-header", KIB), ("device-middle", DEVICE_SIZE // 2)]:
+        with open(create_blank_file(directory / name), "r+b") as file:
+            os.pwrite(file.fileno(), b"data", offset)
+    cluster.manage("down")
+    for name, node in [("device-copy", NODE), ("device-foreign", "storage-1")]:
+        shutil.copy(cluster.directory / node / "data/device-0", directory / name)
+    cluster.manage("up")
+    for name in ("device-header", "device-middle", "device-copy", "device-foreign"):
+        modification_time = (directory / name).stat().st_mtime_ns
+        command = f"server add-device {NODE} data/{name}"
+        assert get_error_code(cluster, command) == "failed_precondition", name
+        assert (directory / name).stat().st_mtime_ns == modification_time, name
+    (directory / "link").symlink_to("missing")
+    for arguments, code in [(f"add-device {NODE} {directory}/device-0", "already_exists"),
+                            (f"add-device {NODE} ../storage-1/data/device-0", "in_use"),
+                            (f"add-device {NODE} data/link", "not_found"),
+                            ("add-device storage-9 data/device-2", "not_found"),
+                            (f"drain {NODE} --device data/device-2", "not_found"),
+                            (f"remove {NODE} --device data/device-0", "failed_precondition"),
+                            (f"maintenance {NODE}", "invalid_argument"),
+                            (f"maintenance {NODE} --duration 1000h", "invalid_argument")]:
+        assert get_error_code(cluster, f"server {arguments}") == code, arguments
+    assert "empty" in cluster.get_error("server", "drain", NODE, "--device", "")
+    cluster.manage("start-node", NODE)
+    wait_for_no_problems(cluster)
+    assert set(list_devices(cluster)) == {"data/device-0", "data/device-1"}
+
+
+def test_added_device_that_no_longer_opens_can_be_removed(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    create_cluster(cluster, 2)
+    cluster.run("server", "add-device", NODE, "data/device-2")
+    cluster.wait_until_healthy()
+    cluster.stop_node(NODE, signal.SIGTERM)
+    (cluster.directory / NODE / "data/device-2").write_bytes(b"other data")
+    cluster.manage("start-node", NODE)
+    wait_until(lambda: {"device_unusable", "device_down"} <= list_problem_kinds(cluster),
+               "the status names the device")
+    cluster.run("server", "remove", NODE, "--device", "data/device-2")
+    wait_for_no_problems(cluster)
+    cluster.manage("start-node", NODE)
+    wait_for_no_problems(cluster)
+    assert cluster.read_log(NODE).count("continuing without a device") == 1
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_failing_device_is_drained_and_replaced(new_cluster: LocalCluster, copy_count: int) -> None:
+    cluster = new_cluster
+    load_uri = create_cluster(cluster, copy_count)
+    uri = cluster.create_attached_disk("cold", 16 * MIB)
+    write_pattern(uri, seed=1, length=16 * MIB)
+    pattern = random.Random(1).randbytes(16 * MIB)
+    block_prefixes = {pattern[offset:offset + 16] for offset in range(0, 16 * MIB, 16 * KIB)}
+    cluster.wait_until_healthy()
+    with VerifiedLoad([load_uri]) as load:
+        load.wait_for_progress()
+        with open(cluster.directory / NODE / "data/device-0", "r+b") as file:
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as device:
+                positions = [position for position in range(0, DEVICE_SIZE, 4 * KIB)
+                             if device[position:position + 16] in block_prefixes]
+        # The page cache could write back adjacent blocks, which the server has changed since.
+        descriptor = os.open(file.name, os.O_WRONLY | os.O_DIRECT)
+        for position in positions:
+            os.pwrite(descriptor, mmap.mmap(-1, 4 * KIB), position)
+        os.close(descriptor)
+        assert cluster.scrub_disk("cold")["damaged_block_count"] > 0
+        wait_until(lambda: list_devices(cluster)["data/device-0"]["state"] == "drained",
+                   "the device is drained")
+        assert "device_failing" in list_problem_kinds(cluster)
+
+        config_path = cluster.directory / NODE / "node.toml"
+        config_path.write_text(config_path.read_text().replace("device-0", "device-2"))
+        cluster.manage("start-node", NODE)
+        wait_for_no_problems(cluster)
+        assert set(list_devices(cluster)) == {"data/device-1", "data/device-2"}
+    assert has_pattern(uri, seed=1, length=16 * MIB)
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_maintenance_postpones_remirroring(new_cluster: LocalCluster, copy_count: int) -> None:
+    cluster = new_cluster
+    with VerifiedLoad([create_cluster(cluster, copy_count, "--expulsion-timeout", "2s")]) as load:
+        load.wait_for_progress()
+        cluster.wait_until_healthy()
+        server = cluster.run_json("server", "maintenance", NODE, "--duration", "2h")
+        assert server["state"] == "maintenance"
+        assert 7000 < server["maintenance_seconds_left"] <= 7200
+        if copy_count == 2:
+            command = "server maintenance storage-1 --duration 2h"
+            assert get_error_code(cluster, command) == "failed_precondition"
+        cluster.stop_node(NODE)
+        time.sleep(4)
+        load.wait_for_progress()
+        assert f"{NODE} is in maintenance" in cluster.run("status")
+        assert {device["state"] for device in list_devices(cluster).values()} == {"down"}
+        cluster.run("server", "maintenance", NODE, "--end")
+        wait_until(lambda: get_server(cluster)["state"] == "expelled", "the server is expelled")
+        cluster.manage("start-node", NODE)
+        wait_for_no_problems(cluster)
