@@ -4,7 +4,6 @@ import itertools
 
 import nbd
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_io import BLOCK_SIZE, STRIPE_SIZE, connect_nbd, has_pattern, send_write, write_pattern
 
@@ -27,7 +26,6 @@ def fill_cluster(cluster: LocalCluster) -> None:
                        f"every segment refuses {length} bytes")
 
 
-@mark_known_bug("the undo of the first trim needs space")
 def test_disk_is_unchanged_if_whiteouts_do_not_fit(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.create("--device-size", "64M", server_count=2)
@@ -44,6 +42,6 @@ def test_disk_is_unchanged_if_whiteouts_do_not_fit(new_cluster: LocalCluster) ->
     fill_cluster(cluster)
 
     error = cluster.get_error("--timeout", 120, "snapshot", "rollback", "clone@empty")
-    check_promise("is unchanged" in error, error)
+    assert "is unchanged" in error
     uri = cluster.attach_disk("clone")
     assert has_pattern(uri, 2, 0, MIB) and has_pattern(uri, 3, 2 * MIB, 16 * MIB)
