@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "daemon/blocking_call.h"
 #include "protocol/error_codes.h"
@@ -80,12 +81,18 @@ bool DeviceTable::SetMembership(const std::string& label, bool is_member) {
   return true;
 }
 
+Status DeviceTable::ExchangeRefusal(const std::string& label, Status refusal) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(refusals_[label], std::move(refusal));
+}
+
 DeviceInventory DeviceTable::ListDevices() {
   const std::lock_guard lock(mutex_);
   DeviceInventory inventory{.is_complete = true};
   for (const auto& [label, entry] : entries_) {
     if (entry.state != State::kOpen) inventory.is_complete = false;
     if (entry.state == State::kClosed) inventory.failures[label] = entry.failure;
+    if (entry.state == State::kOpen && !entry.is_member) inventory.forgotten_labels.insert(label);
   }
   return inventory;
 }

@@ -23,6 +23,7 @@ class DeviceTable {
   void RecordFailure(const std::string& label, const std::string& reason);
   // Makes the device one of the server's, or ends that. Returns false if the label has no entry.
   bool SetMembership(const std::string& label, bool is_member);
+  Status ExchangeRefusal(const std::string& label, Status refusal);
   // Without the UUIDs.
   DeviceInventory ListDevices();
 
@@ -37,6 +38,7 @@ class DeviceTable {
 
   std::mutex mutex_;
   std::map<std::string, Entry> entries_;
+  std::map<std::string, Status> refusals_;
 };
 
 // What the threads of one storage daemon share.
@@ -62,6 +64,9 @@ class ThreadDevices final : public DeviceHost {
   Task<StatusOr<StorageDevice>> AddDevice(std::string label) override;
   void RecordClosedDevice(const std::string& label, const std::string& reason) override;
   Task<Status> ForgetDevice(std::string label) override;
+  Status ExchangeRefusal(const std::string& label, Status refusal) override {
+    return daemon_.devices.ExchangeRefusal(label, std::move(refusal));
+  }
 
  private:
   using OpenResult = StatusOr<StorageDevice>;

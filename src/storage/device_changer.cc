@@ -18,7 +18,8 @@ Task<> DeviceChanger::AnswerRequest(pb::Request request, Responder responder) {
   if (request.has_open_device()) {
     status = co_await OpenDevice(request.open_device());
   } else if (request.has_release_device()) {
-    status = co_await ReleaseDevice(request.release_device());
+    status = co_await host_.ForgetDevice(request.release_device());
+    RetireForgottenStores();
   } else {
     // It closes the channel that is delivering the request.
     co_await Sleep(loop_, Duration::zero());
@@ -35,7 +36,7 @@ LocalStore* DeviceChanger::FindStore(const std::string& label) const {
 }
 
 Task<Status> DeviceChanger::OpenDevice(const std::string& label) {
-  if (const auto refusal = refusals_.extract(label)) co_return refusal.mapped();
+  PETAL_CO_RETURN_IF_ERROR(host_.ExchangeRefusal(label, absl::OkStatus()));
   PETAL_CO_ASSIGN_OR_RETURN(StorageDevice device, co_await host_.AddDevice(label));
   const StatusOr<LocalStore*> store = delegate_.AddStore(std::move(device));
   if (!store.ok()) {
@@ -64,37 +65,41 @@ Status DeviceChanger::CloseDevice(const std::string& label) {
   return absl::OkStatus();
 }
 
-Task<Status> DeviceChanger::ReleaseDevice(const std::string& label) {
-  // Another thread may have made the host forget it.
-  const Status status = co_await host_.ForgetDevice(label);
-  LocalStore* store = FindStore(label);
-  if (store == nullptr || (!status.ok() && !absl::IsNotFound(status))) co_return status;
-  released_stores_.insert(store);
-  if (store->GetId() == 0) RetireStore(*store, "it was removed");
-  co_return absl::OkStatus();
+void DeviceChanger::RetireForgottenStores() {
+  for (LocalStore* store : std::vector(unregistered_stores_)) {
+    if (host_.ListDevices().forgotten_labels.contains(store->GetDevice().label))
+      RetireStore(*store, "it was removed");
+  }
 }
 
 void DeviceChanger::HandleRegistration(LocalStore& store, const Status& result) {
   const bool was_joining = joining_stores_.erase(&store) != 0;
-  if (result.ok() || (!was_joining && !released_stores_.contains(&store))) return;
-  RetireStore(store, GetMessage(result));
-  if (was_joining) tasks_.Spawn(ReverseAddition(store.GetDevice().label, result));
+  std::erase(unregistered_stores_, &store);
+  if (store.GetId() != 0) return;
+  if (!was_joining) return unregistered_stores_.push_back(&store);
+  StopStore(store);
+  tasks_.Spawn(ReverseAddition(store.GetDevice().label, result));
 }
 
 Task<> DeviceChanger::ReverseAddition(std::string label, Status refusal) {
-  refusals_[label] = absl::FailedPreconditionError(
-      fmt::format("device {} is refused: {}", label, GetMessage(refusal)));
   const Status status = co_await host_.ForgetDevice(label);
   if (!status.ok()) spdlog::error("cannot forget device {}: {}", label, GetMessage(status));
+  const std::string message = fmt::format("device {} is refused: {}", label, GetMessage(refusal));
+  host_.ExchangeRefusal(label, absl::FailedPreconditionError(message)).IgnoreError();
+  host_.RecordClosedDevice(label, GetMessage(refusal));
+}
+
+void DeviceChanger::StopStore(LocalStore& store) {
+  MarkCovered("storage.retire_store");
+  joining_stores_.erase(&store);
+  std::erase(unregistered_stores_, &store);
+  delegate_.RetireStore(store);
+  tasks_.Spawn(CloseWhenIdle(store));
 }
 
 void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
-  MarkCovered("storage.retire_store");
-  joining_stores_.erase(&store);
-  released_stores_.erase(&store);
   host_.RecordClosedDevice(store.GetDevice().label, reason);
-  delegate_.RetireStore(store);
-  tasks_.Spawn(CloseWhenIdle(store));
+  StopStore(store);
 }
 
 // Closing a device waits for its operations, so a hung one would block the thread.

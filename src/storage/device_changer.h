@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "protocol/channel.h"
 #include "storage/store_set.h"
@@ -31,13 +31,17 @@ class DeviceChanger {
   }
   // Call it with the leader's decision on each store of a registration. It may retire `store`.
   void HandleRegistration(LocalStore& store, const Status& result);
+  // Retires the stores that both the leader and the host have forgotten. Call it periodically.
+  void RetireForgottenStores();
 
  private:
   Task<> AnswerRequest(pb::Request request, Responder responder);
   Task<Status> OpenDevice(const std::string& label);
   Status CloseDevice(const std::string& label);
-  Task<Status> ReleaseDevice(const std::string& label);
+
   LocalStore* FindStore(const std::string& label) const;
+  void StopStore(LocalStore& store);
+  // As StopStore, after which its label can be opened again.
   void RetireStore(LocalStore& store, const std::string& reason);
   Task<> CloseWhenIdle(LocalStore& store);
   Task<> ReverseAddition(std::string label, Status refusal);
@@ -48,10 +52,8 @@ class DeviceChanger {
   Delegate& delegate_;
   // The added stores on which the leader has not yet decided.
   std::set<const LocalStore*> joining_stores_;
-  // The stores to retire once the leader has forgotten them.
-  std::set<const LocalStore*> released_stores_;
-  // By label, why the leader has refused an added store. The next open_device returns it.
-  std::map<std::string, Status> refusals_;
+  // The stores that the leader has forgotten or refused.
+  std::vector<LocalStore*> unregistered_stores_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct DeviceInventory {
   std::vector<std::string> store_uuids;
   // By label, why each device that did not open was left out.
   std::map<std::string, std::string> failures;
+  // The devices that are still open after ForgetDevice.
+  std::set<std::string> forgotten_labels;
   // The server has no store beside `store_uuids`.
   bool is_complete = false;
 };
@@ -46,6 +49,8 @@ class DeviceHost {
   // Durably reverses AddDevice, and ends the reports of the device. Returns NotFound if the server
   // has no such device.
   virtual Task<Status> ForgetDevice(std::string label) = 0;
+  // Keeps why the leader has refused an added device, for all threads. Returns the earlier value.
+  virtual Status ExchangeRefusal(const std::string& label, Status refusal) = 0;
 };
 
 }  // namespace petal

@@ -120,6 +120,7 @@ class StorageNode final : public StorageServer,
       for (LocalStore* store : booted_stores_) {
         store->GetMonitor().CheckHealth();
       }
+      device_changer_.RetireForgottenStores();
       if (node_.loop.GetTime() < sweep_time) continue;
       sweep_time = node_.loop.GetTime() + kSweepInterval;
       for (LocalStore* store : booted_stores_) {

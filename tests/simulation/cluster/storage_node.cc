@@ -98,7 +98,7 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
 }
 
 DeviceInventory StorageNode::ListDevices() {
-  DeviceInventory inventory{.is_complete = true};
+  DeviceInventory inventory{.forgotten_labels = released_labels_, .is_complete = true};
   for (size_t index = 0; index < drives_.size(); ++index) {
     const auto store = open_stores_.find(GetDriveLabel(index));
     inventory.is_complete &= store == open_stores_.end()

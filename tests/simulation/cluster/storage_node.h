@@ -60,6 +60,9 @@ class StorageNode final : public SimulatedNode, private DeviceHost {
   Task<StatusOr<StorageDevice>> AddDevice(std::string label) override;
   void RecordClosedDevice(const std::string& label, const std::string& reason) override;
   Task<Status> ForgetDevice(std::string label) override;
+  Status ExchangeRefusal(const std::string& label, Status refusal) override {
+    return std::exchange(refusals_[label], std::move(refusal));
+  }
 
   std::function<void(ByteSpan)> on_durable_;
   std::string rack_;
@@ -69,6 +72,7 @@ class StorageNode final : public SimulatedNode, private DeviceHost {
   std::set<std::string> unlisted_labels_;
   // The running process has forgotten them.
   std::set<std::string> released_labels_;
+  std::map<std::string, Status> refusals_;
   // By label. A store that is being opened is null.
   std::map<std::string, const BlockStore*> open_stores_;
   // By store UUID.

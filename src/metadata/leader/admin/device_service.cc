@@ -43,6 +43,11 @@ std::vector<std::shared_ptr<Channel>> DeviceService::ListChannels(
 
 Task<Status> DeviceService::CallAllThreads(const std::string& server_name,
                                            const pb::Request& request) {
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(context_.state, server_name));
+  for (const StoreId id : context_.state.server_stores.at(server->id())) {
+    if (servers_.FindSession(id) != nullptr || monitor_.IsDown(id)) continue;
+    co_return absl::UnavailableError(fmt::format("{} is reconnecting to the leader", server_name));
+  }
   Status result = absl::NotFoundError("no thread has the device");
   const std::vector<std::shared_ptr<Channel>> channels = ListChannels(server_name);
   for (const std::shared_ptr<Channel>& channel : channels) {
