@@ -168,7 +168,8 @@ void MessageGenerator::AddOrSetValue(Message& message, const Field& field, int d
   const auto store = [&]<typename T>(void (Reflection::*add)(Message*, const Field*, T) const,
                                      void (Reflection::*set)(Message*, const Field*, T) const,
                                      auto value) {
-    (reflection.*(field.is_repeated() ? add : set))(&message, &field, static_cast<T>(value));
+    (reflection.*(field.is_repeated() ? add : set))(&message, &field,
+                                                    static_cast<T>(std::move(value)));
   };
   switch (field.cpp_type()) {
     case Field::CPPTYPE_MESSAGE:

@@ -112,7 +112,7 @@ StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions
       ImageReader::Open(options.path, options.assume_raw || !options.format.empty(),
                         options.expected_size != 0));
   if (const auto size = image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, *size));
-  const Status existing = FetchDisk(global, options.name).status();
+  Status existing = FetchDisk(global, options.name).status();
   if (existing.ok()) {
     return absl::AlreadyExistsError(
         fmt::format("disk \"{}\" already exists; import under another name", options.name));

@@ -54,7 +54,7 @@ std::future<Result> ThreadedDisk::PostRequest(Function start) {
 
 std::future<Status> ThreadedDisk::Write(uint64_t offset, std::string data) {
   const auto buffer = std::make_shared<std::string>(std::move(data));
-  return PostRequest<Status>([this, offset, buffer](auto deliver) {
+  return PostRequest<Status>([this, offset, buffer](const auto& deliver) {
     disk_->Write(offset, AsBytes(*buffer),
                  [buffer, deliver](const Status& status) { deliver(status); });
   });
@@ -62,7 +62,7 @@ std::future<Status> ThreadedDisk::Write(uint64_t offset, std::string data) {
 
 std::future<StatusOr<std::string>> ThreadedDisk::Read(uint64_t offset, uint64_t length) {
   const auto buffer = std::make_shared<std::string>(length, '\0');
-  return PostRequest<StatusOr<std::string>>([this, offset, buffer](auto deliver) {
+  return PostRequest<StatusOr<std::string>>([this, offset, buffer](const auto& deliver) {
     const MutableByteSpan bytes(reinterpret_cast<uint8_t*>(buffer->data()), buffer->size());
     disk_->Read(offset, bytes, [buffer, deliver](const Status& status) {
       deliver(status.ok() ? StatusOr<std::string>(std::move(*buffer)) : status);
@@ -73,7 +73,7 @@ std::future<StatusOr<std::string>> ThreadedDisk::Read(uint64_t offset, uint64_t 
 std::future<StatusOr<ThreadedDisk::Extents>> ThreadedDisk::GetExtents(uint64_t offset,
                                                                       uint64_t length) {
   return PostRequest<StatusOr<Extents>>(
-      [this, offset, length](auto deliver) { disk_->GetExtents(offset, length, deliver); });
+      [this, offset, length](const auto& deliver) { disk_->GetExtents(offset, length, deliver); });
 }
 
 }  // namespace petal

@@ -106,7 +106,7 @@ StatusOr<OutdatedBlocks> Merger::FindAbandonedBlocks(Version from, Version targe
       config.IsOnHistory(progress.last)) {
     return abandoned;
   }
-  const Status unknown = absl::FailedPreconditionError(
+  Status unknown = absl::FailedPreconditionError(
       "the change log does not show which blocks have abandoned writes");
   if (progress.horizon > from && from.generation != target.generation) return unknown;
   const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());

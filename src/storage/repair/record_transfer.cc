@@ -26,7 +26,7 @@ void EncodeRecords(RecordSet records, pb::Records& message) {
 }
 
 StatusOr<std::vector<BlockRecord>> DecodeRecordFields(const pb::Records& message) {
-  const Status malformed = absl::InvalidArgumentError("malformed records");
+  Status malformed = absl::InvalidArgumentError("malformed records");
   if (message.fields_size() % kFieldsPerRecord != 0) return malformed;
   std::vector<BlockRecord> records;
   for (int i = 0; i < message.fields_size(); i += kFieldsPerRecord) {
@@ -65,7 +65,7 @@ void EncodeZeroRuns(std::span<const ZeroRun> runs, pb::Records& message) {
 }
 
 StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message) {
-  const Status malformed = absl::InvalidArgumentError("malformed zero_runs");
+  Status malformed = absl::InvalidArgumentError("malformed zero_runs");
   if (message.zero_runs_size() % kFieldsPerZeroRun != 0) return malformed;
   std::vector<ZeroRun> runs;
   for (int i = 0; i < message.zero_runs_size(); i += kFieldsPerZeroRun) {

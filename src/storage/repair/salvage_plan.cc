@@ -183,7 +183,7 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
       if (newest.checksum && newest.record_layer != layer) return std::nullopt;
       steps.back().part.layers.end = layer;
     }
-    steps.push_back({*source, {blocks, {.begin = layer}}});
+    steps.push_back({source, {blocks, {.begin = layer}}});
     last_source = *source;
   }
   if (!is_outdated) steps.clear();

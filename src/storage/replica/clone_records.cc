@@ -67,7 +67,7 @@ void PrepareFill(BlockStore& store, SegmentId segment, BlockRange blocks,
 }
 
 StatusOr<RecordSet> DecodeFill(SegmentId segment, BlockRange blocks, ByteSpan payload) {
-  const Status malformed = absl::InvalidArgumentError("malformed fill");
+  Status malformed = absl::InvalidArgumentError("malformed fill");
   if (payload.size() < sizeof(FillHeader)) return malformed;
   const auto header = LoadStruct<FillHeader>(payload);
   payload = payload.subspan(sizeof(header));

@@ -147,7 +147,8 @@ SimulatedCluster::AdminResult SimulatedCluster::CallAdmin(const std::string& act
 Status SimulatedCluster::RunRequest(GatewayNode& gateway, const std::string& export_name,
                                     const DiskRequest& request, Duration timeout) {
   const auto result = std::make_shared<std::optional<Status>>();
-  if (!gateway.SubmitRequest(export_name, request, [result](auto status) { *result = status; })) {
+  if (!gateway.SubmitRequest(export_name, request,
+                             [result](const auto& status) { *result = status; })) {
     return absl::NotFoundError(export_name + " is not attached to " + gateway.GetName());
   }
   const RequestId id = history_.GetRequestCount();

@@ -10,7 +10,7 @@ class MalformedMessageTest : public Scenario {
  protected:
   // Applies `change` to each later message of `type`. Every connection must be between two frames.
   template <typename Message>
-  void ChangeMessages(FrameType type, std::function<void(Message&)> change) {
+  void ChangeMessages(FrameType type, const std::function<void(Message&)>& change) {
     network_.GetOptions().filter_output = [=](const std::string&, std::string& bytes) {
       if (bytes.size() < sizeof(FrameHeader)) return std::string();
       auto header = LoadStruct<FrameHeader>(AsBytes(bytes));

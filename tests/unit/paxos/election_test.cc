@@ -109,7 +109,7 @@ TEST_F(ElectionTest, PhaseOneMayTakeLongerThanTheElectionTimeout) {
   StartGroup(5, {.page_bytes = 1});
   GetFollower(3).Crash();
   group_->is_link_down = [&](const TestNode&, const TestNode& to) { return &to == &GetLeader(); };
-  for (int index = 0; index < 30; ++index) GetLeader().log->Propose("x", [](auto) {});
+  for (int index = 0; index < 30; ++index) GetLeader().log->Propose("x", [](const auto&) {});
   RunFor(10ms);
   GetLeader().Crash();
   GetFollower(3).Start();

@@ -81,7 +81,8 @@ TEST_F(SimulatedDriveTest, PowerLossKeepsLosesOrTearsWriteConcurrentWithFlush) {
 TEST_F(SimulatedDriveTest, ReordersCompletions) {
   std::vector<int> order;
   for (int index = 0; index < 20; ++index) {
-    device_->Write(index * kBlockSize, buffer_, [&, index](auto) { order.push_back(index); });
+    device_->Write(index * kBlockSize, buffer_,
+                   [&, index](const auto&) { order.push_back(index); });
   }
   simulation_.RunFor(1s);
   EXPECT_EQ(order.size(), 20);
