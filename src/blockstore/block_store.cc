@@ -29,6 +29,15 @@ BlockRange ClampRange(BlockRange blocks) {
   return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
 }
 
+// The rings take up to a quarter of the space for overwrites, so they do not lower the capacity.
+void ReserveIntentRings(const BlockStoreOptions& options, RecoveredStore& store) {
+  const uint64_t reserve_count = CountOverwriteReserve(store.CountDataBlocks());
+  if (store.free_space.GetFreeCount() < reserve_count) return;
+  const uint32_t block_count = options.intent_ring_block_count.value_or(
+      std::min<uint64_t>((reserve_count - kMinOverwriteReserve) / 8, kMaxIntentRingBlockCount));
+  store.intent_rings = AllocateIntentRings(store.superblock, block_count, store.free_space);
+}
+
 // Each mutation builds one record, applies it to the state and appends it to the log.
 class LoggedBlockStore final : public BlockStore {
  public:
@@ -40,7 +49,8 @@ class LoggedBlockStore final : public BlockStore {
         state_(store_->state),
         uuid_(store_->superblock.FormatUuid()),
         hang_detector_(loop, device),
-        log_(loop, hang_detector_, *store_, [this] { return space_.AllocateOverflowBlock(); }),
+        log_(loop, hang_detector_, *store_, options,
+             [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
                                store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
@@ -64,13 +74,13 @@ class LoggedBlockStore final : public BlockStore {
     if (options.get_host_counter) host_counter_ = options.get_host_counter(uuid_);
     // Background work could otherwise raise the counter of an old image to that of the host.
     if (host_counter_ != nullptr &&
-        log_.GetConfirmedBatchNumber() < host_counter_->GetCommitCounter()) {
+        log_.GetAcknowledgedBatchNumber() < host_counter_->GetCommitCounter()) {
       host_counter_->BeginBoot(/*boot_id=*/0, host_counter_->GetCommitCounter());
     }
   }
 
   const std::string& GetUuid() const override { return uuid_; }
-  uint64_t GetCommitCounter() const override { return log_.GetConfirmedBatchNumber(); }
+  uint64_t GetCommitCounter() const override { return log_.GetAcknowledgedBatchNumber(); }
   const HostCounter* GetHostCounter() const override { return host_counter_; }
   void StartHostCounter(uint64_t boot_id) override {
     if (host_counter_ == nullptr) return;
@@ -83,6 +93,11 @@ class LoggedBlockStore final : public BlockStore {
   Status GetRetriedError() const override { return log_.GetRetriedError(); }
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
+  void WaitRecoverable(StatusCallback on_done) override {
+    log_.WaitRecoverable(std::move(on_done));
+  }
+  void SetIntentLogEnabled(bool is_enabled) override { log_.SetIntentLogEnabled(is_enabled); }
+  bool MayLackCommits() const override { return log_.HasLossMark(); }
   void StartMetadataScrub() override { metadata_scrubber_.StartPass(); }
   bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
   uint64_t GetMetadataErrorCount() const override {
@@ -111,6 +126,7 @@ class LoggedBlockStore final : public BlockStore {
 
   void SetProperties(std::string properties) override {
     PETAL_CHECK(properties.size() <= kMaxPropertiesSize);
+    log_.ClearLossMark();
     BeginRecord(record_, RecordType::kSetProperties, {});
     AppendBytes(record_, AsBytes(properties));
     CommitRecord();
@@ -431,6 +447,7 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, De
     PETAL_CO_RETURN_IF_ERROR(co_await admission);
   }
   PETAL_CO_RETURN_IF_ERROR(co_await blockstore::CommitRecovery(io, *store));
+  blockstore::ReserveIntentRings(options, *store);
   co_return std::make_unique<blockstore::LoggedBlockStore>(loop, device, options, std::move(store));
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,6 +51,11 @@ struct BlockStoreOptions {
   // Open updates the indexes and rebuilds the free space on a thread for each this many bytes of
   // replayed log, up to 8. Must not be 0.
   uint64_t log_bytes_per_recovery_thread = 16 * kMiB;
+  // The size of each ring of the intent log. By default it follows from the size of the device.
+  std::optional<uint32_t> intent_ring_block_count = 0;
+  // The intent log is used after this many small batches, until a pause of the idle time.
+  uint64_t intent_log_entry_batch_count = 8;
+  Duration intent_log_idle_time = 20ms;
 };
 
 // The replicas on one device, used from one event loop. To shut down, destroy the device first and
@@ -90,6 +96,9 @@ class BlockStore {
   virtual const std::string& GetUuid() const = 0;
   // Increases with every confirmed batch, and never decreases over a restart of an intact device.
   virtual uint64_t GetCommitCounter() const = 0;
+  // Open has found both copies of a frame destroyed, so the store may lack the last mutations that
+  // WaitRecoverable confirmed. That holds, also over restarts, until the next SetProperties.
+  virtual bool MayLackCommits() const = 0;
   // As an earlier process has left it, but without its boot if the device lacked commits. May be
   // null.
   virtual const HostCounter* GetHostCounter() const = 0;
@@ -127,6 +136,12 @@ class BlockStore {
   // Runs `on_done` once every earlier mutation is durable, and no damage can make recovery take it
   // for a torn write. Callbacks run in order.
   virtual void WaitDurable(StatusCallback on_done) = 0;
+  // As WaitDurable, and in one order with it, but the mutations may be only in the intent log. That
+  // takes one device round instead of two.
+  virtual void WaitRecoverable(StatusCallback on_done) = 0;
+  // At first it is disabled. Its use raises the format version, and needs a witness that can
+  // resolve MayLackCommits.
+  virtual void SetIntentLogEnabled(bool is_enabled) = 0;
 
   // Replica state. References are valid until the next mutation.
 

@@ -11,12 +11,6 @@
 namespace petal::blockstore {
 namespace {
 
-constexpr size_t kSectorSize = 512;
-
-uint64_t ComputeChecksum(uint64_t seed, ByteSpan bytes) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
 // The first 8 bytes of `bytes` hold the checksum of the rest.
 uint64_t StoreChecksum(uint64_t seed, MutableByteSpan bytes) {
   const uint64_t checksum = ComputeChecksum(seed, bytes.subspan(sizeof(uint64_t)));
@@ -38,6 +32,10 @@ void FillBlock(ByteSpan header, ByteSpan payload, MutableByteSpan block) {
 
 std::string Superblock::FormatUuid() const {
   return fmt::format("{:016x}{:016x}", uuid[0], uuid[1]);
+}
+
+uint64_t ComputeChecksum(uint64_t seed, ByteSpan bytes) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
 uint32_t ComputeDataChecksum(SegmentId segment, uint64_t block, ByteSpan data) {

@@ -21,7 +21,7 @@ using Location = uint32_t;
 inline constexpr uint32_t kMinFormatVersion = 1;
 // Of a new store.
 inline constexpr uint32_t kFormatVersion = 2;
-// A store gets it with the first record that needs it, which only kFeatureLevelV06 causes.
+// A store gets it with the first record or frame that needs it, which only kFeatureLevelV06 causes.
 inline constexpr uint32_t kMaxFormatVersion = 3;
 inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
 inline constexpr uint64_t kCommitMagic = 0x31'4d'43'4c'41'54'45'50;      // "PETALCM1"
@@ -33,10 +33,25 @@ inline constexpr Location kCommitSlotCount = 4;
 inline constexpr Location kFirstLogLocation = kSuperblockCount + kCommitSlotCount;
 inline constexpr uint64_t kParityGroupSize = 64;
 inline constexpr uint64_t kMaxParityStride = 16;
+inline constexpr uint32_t kMaxIntentRingBlockCount = 256;
+// The unit that a power loss does not tear.
+inline constexpr size_t kSectorSize = 512;
 
 // The log bytes in one log block or commit block, and their offset within it.
 inline constexpr uint64_t kLogPayloadOffset = 128;
 inline constexpr uint64_t kLogPayloadSize = kBlockSize - kLogPayloadOffset;
+
+// The two copies of the intent log, in the data area. See docs/intent-log.md.
+struct IntentRings {
+  std::array<Location, 2> locations = {};
+  uint32_t block_count = 0;  // Of each ring.
+  uint32_t generation = 0;   // Counts the initializations.
+
+  // The second ring runs backwards.
+  Location GetLocation(size_t ring_index, uint32_t position) const {
+    return locations[ring_index] + (ring_index == 0 ? position : block_count - 1 - position);
+  }
+};
 
 // Every later version keeps the first four fields and the checksum's definition.
 struct Superblock {
@@ -54,6 +69,8 @@ struct Superblock {
   uint64_t parity_table_location = 0;
   // The distance between the log blocks of a parity group. 0 means 1. See log_parity.h.
   uint64_t parity_stride = 0;
+  // They are free space, unless the last commit names a position in them.
+  IntentRings intent_rings;
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {
@@ -137,16 +154,45 @@ struct Commit {
 
   // Returns whether the batch is acknowledged only once the next commit block is durable. Versions
   // up to 0.4.0 do not wait for that. They copy `magic` unchanged, so it depends on `sequence`.
-  bool NeedsConfirmation() const { return magic == kCommitMagic + sequence; }
+  bool NeedsConfirmation() const { return (magic - kCommitMagic - sequence) % kStateUnit == 0; }
   // Makes this the commit of an empty batch after the present one.
   void BeginNextBatch() {
-    magic = kCommitMagic + ++sequence;
+    AdvanceSequence();
     batch_begin = end;
   }
+  void AdvanceSequence() {
+    const uint64_t state = GetIntentState();
+    ++sequence;
+    SetIntentState(state);
+  }
+
+  // The upper 16 bits of `magic` hold at most one of the following two. Each setter clears the
+  // other.
+
+  // The ring position at which the intent log may continue this commit.
+  std::optional<uint32_t> GetFramePosition() const {
+    if (GetIntentState() < kFirstPositionState) return std::nullopt;
+    return GetIntentState() - kFirstPositionState;
+  }
+  void SetFramePosition(uint32_t position) { SetIntentState(kFirstPositionState + position); }
+  // See BlockStore::MayLackCommits.
+  bool HasLossMark() const { return GetIntentState() == kLossState; }
+  void SetLossMark(bool is_set) { SetIntentState(is_set ? kLossState : 0); }
+
+ private:
+  static constexpr uint64_t kStateUnit = uint64_t{1} << 48;
+  static constexpr uint64_t kLossState = 1;
+  static constexpr uint64_t kFirstPositionState = 2;
+
+  uint64_t GetIntentState() const {
+    return NeedsConfirmation() ? (magic - kCommitMagic - sequence) / kStateUnit : 0;
+  }
+  void SetIntentState(uint64_t state) { magic = kCommitMagic + sequence + state * kStateUnit; }
 };
 
 static_assert(sizeof(Commit) == kLogPayloadOffset);
 
+uint64_t ComputeChecksum(uint64_t seed, ByteSpan bytes);
 // Returns the checksum of the data of `block` in `segment`.
 uint32_t ComputeDataChecksum(SegmentId segment, uint64_t block, ByteSpan data);
 

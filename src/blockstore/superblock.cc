@@ -147,7 +147,10 @@ Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io, std::optional<Location>& 
     if (superblock.has_value() && superblock->uuid != copy->uuid) {
       co_return absl::DataLossError("the superblocks belong to different stores");
     }
-    superblock = copy;
+    // The rings of an earlier generation would hide the frames of the present one.
+    if (!superblock || copy->intent_rings.generation >= superblock->intent_rings.generation) {
+      superblock = copy;
+    }
   }
   if (!superblock.has_value()) co_return co_await ClassifyDevice(io, header);
   co_return *superblock;

@@ -10,7 +10,7 @@ constexpr size_t kMaxDurableWriteCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 
 LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
-                     AllocateFunction allocate_overflow_block)
+                     const BlockStoreOptions& options, AllocateFunction allocate_overflow_block)
     : loop_(loop),
       device_(device),
       superblock_(store.superblock),
@@ -19,18 +19,38 @@ LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
       allocate_overflow_block_(std::move(allocate_overflow_block)),
       durable_commit_(store.last.commit),
       open_commit_(store.last.commit),
+      sealed_(store.last),
       log_parity_(store.log_parity),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
-      waiter_timer_(loop) {
+      retry_timer_(loop),
+      waiter_timer_(loop),
+      intent_log_(loop, device, store.superblock, store.intent_rings,
+                  [this](const Status& status) { FinishIntentWrite(status); }),
+      intent_policy_(loop, options, [this] { ScheduleSubmit(); }) {
   OpenBatch();
+}
+
+std::optional<Time> LogWriter::GetSubmitTime() const {
+  const std::optional<Time> frame_time = intent_log_.GetSubmitTime();
+  return frame_time ? std::min(*frame_time, submit_time_.value_or(*frame_time)) : submit_time_;
+}
+
+void LogWriter::SetIntentLogEnabled(bool is_enabled) {
+  if (std::exchange(is_intent_log_enabled_, is_enabled) && !is_enabled) ScheduleSubmit();
+}
+
+LogWriter::Batch& LogWriter::InsertBatch(std::list<Batch>::iterator position) {
+  if (spare_batches_.empty()) spare_batches_.emplace_back();
+  batches_.splice(position, spare_batches_, spare_batches_.begin());
+  return *std::prev(position);
 }
 
 void LogWriter::OpenBatch() {
   open_commit_.BeginNextBatch();
   ++open_commit_.batch_number;
-  if (spare_batches_.empty()) spare_batches_.emplace_back();
-  batches_.splice(batches_.end(), spare_batches_, spare_batches_.begin());
+  unframed_blocks_.clear();
+  InsertBatch(batches_.end());
 }
 
 void LogWriter::AppendRecord(ByteSpan record) {
@@ -45,7 +65,8 @@ void LogWriter::AppendRecord(ByteSpan record) {
     if (log_tail_.size() == kLogPayloadSize) AppendLogBlock();
     end.position += size;
   }
-  RequireBatch(GetOpenBatchNumber());
+  required_batch_number_ = std::max(required_batch_number_, GetOpenBatchNumber());
+  ScheduleSubmit();
 }
 
 void LogWriter::AppendLogBlock() {
@@ -65,6 +86,7 @@ void LogWriter::AppendLogBlock() {
   }
   const MutableByteSpan block = batches_.back().metadata.AddBlock(layout_.GetLocation(index));
   end.chain = EncodeLogBlock(end.chain, header, log_tail_, block);
+  AddUnframedBlock(layout_.GetLocation(index), block);
   log_tail_.clear();
   const size_t group_index = index % log_parity_.size();
   AddToParity(block, log_parity_[group_index]);
@@ -93,10 +115,10 @@ void LogWriter::RewriteSuperblock(Location location) {
   RequireBatch(GetOpenBatchNumber());
 }
 
-void LogWriter::AddSuperblock() {
+void LogWriter::AddSuperblock(Batch& batch) {
   for (Location i = 0; i < kSuperblockCount; ++i) {
     if (std::exchange(needs_superblock_write_[i], false))
-      return EncodeSuperblock(superblock_, batches_.back().metadata.AddBlock(i));
+      return EncodeSuperblock(superblock_, batch.metadata.AddBlock(i));
   }
 }
 
@@ -107,6 +129,11 @@ void LogWriter::AddData(Location location, ByteSpan block, bool is_cold) {
   uint8_t* const copy = (is_cold ? batch.cold_data : batch.data).AddBlock(location).data();
   std::memcpy(copy, block.data(), kBlockSize);
   pending_data_.emplace(location, copy);
+  AddUnframedBlock(location, {copy, kBlockSize});
+}
+
+void LogWriter::AddUnframedBlock(Location location, ByteSpan block) {
+  if (unframed_blocks_.size() < kMaxFrameBlockCount) unframed_blocks_.push_back({location, block});
 }
 
 ByteSpan LogWriter::FindPendingData(Location location) const {
@@ -114,7 +141,9 @@ ByteSpan LogWriter::FindPendingData(Location location) const {
   return pending == pending_data_.end() ? ByteSpan() : ByteSpan(pending->second, kBlockSize);
 }
 
-void LogWriter::SealBatch() {
+void LogWriter::SealBatch() { SealOpenBatch(AreFramesUsable()); }
+
+void LogWriter::SealOpenBatch(bool names_frame_position) {
   Batch& batch = batches_.back();
   // Later batches are written only once this one is durable, so they may reuse all that it does not
   // need. Recovery verifies this batch, which may begin before its own replay start.
@@ -122,47 +151,157 @@ void LogWriter::SealBatch() {
   layout_.ReleaseBefore(
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
-  AddSuperblock();
+  AddSuperblock(batch);
   AddParityBlocks();
-  batch.commit = open_commit_;
-  EncodeCommit(superblock_, open_commit_, log_tail_,
-               batch.metadata.AddBlock(open_commit_.GetLocation()));
+  sealed_.commit = open_commit_;
+  if (names_frame_position) sealed_.commit.SetFramePosition(intent_log_.GetHeadPosition());
+  sealed_.log_tail = log_tail_;
+  sealed_size_ = batch.size;
+  batch.next_frame_offset = intent_log_.GetHead();
+  AddCommitBlock(batch);
   required_batch_number_ = std::max(required_batch_number_, GetOpenBatchNumber());
   OpenBatch();
 }
 
-void LogWriter::SealConfirmation() {
+void LogWriter::SealWriteBack() {
   PETAL_CHECK(GetOpenBytes() == 0);
   --open_commit_.batch_number;
-  SealBatch();
+  // If this commit block is damaged, the one before it must lead to the same frames.
+  SealOpenBatch(AreFramesUsable() && sealed_.commit.GetFramePosition().has_value());
+}
+
+void LogWriter::InsertConfirmation() {
+  Batch& batch = InsertBatch(batches_.begin());
+  AddSuperblock(batch);
+  sealed_.commit.BeginNextBatch();
+  open_commit_.AdvanceSequence();
+  batch.next_frame_offset = durable_frame_offset_;
+  AddCommitBlock(batch);
+}
+
+void LogWriter::AddCommitBlock(Batch& batch) {
+  batch.commit = sealed_.commit;
+  EncodeCommit(superblock_, batch.commit, sealed_.log_tail,
+               batch.metadata.AddBlock(batch.commit.GetLocation()));
 }
 
 void LogWriter::RequireBatch(uint64_t batch_number) {
   required_batch_number_ = std::max(required_batch_number_, batch_number);
+  required_confirmed_number_ = std::max(required_confirmed_number_, batch_number);
   ScheduleSubmit();
 }
 
 void LogWriter::WaitDurable(StatusCallback on_done) {
-  waiters_.push_back({required_batch_number_, std::move(on_done)});
-  if (!health_.ok() || required_batch_number_ <= confirmed_batch_number_) {
+  if (required_batch_number_ > confirmed_batch_number_) RequireBatch(required_batch_number_);
+  AddWaiter(/*accepts_frame=*/false, std::move(on_done));
+}
+
+void LogWriter::WaitRecoverable(StatusCallback on_done) {
+  if (is_intent_log_enabled_) intent_policy_.RecordRequest();
+  AddWaiter(/*accepts_frame=*/true, std::move(on_done));
+}
+
+bool LogWriter::IsDue(const Waiter& waiter) const {
+  return waiter.batch_number <=
+         (waiter.accepts_frame ? acknowledged_batch_number_ : confirmed_batch_number_);
+}
+
+void LogWriter::AddWaiter(bool accepts_frame, StatusCallback on_done) {
+  waiters_.push_back({required_batch_number_, accepts_frame, std::move(on_done)});
+  if (!health_.ok() || IsDue(waiters_.back())) {
     waiter_timer_.StartIfIdle(Duration::zero(), [this] { RunWaiters(); });
   }
 }
 
 void LogWriter::ScheduleSubmit() {
-  if (health_.ok() && !submit_time_.has_value() &&
-      required_batch_number_ > confirmed_batch_number_) {
-    submit_timer_.StartIfIdle(Duration::zero(), [this] { SubmitBatch(); });
-  }
+  submit_timer_.StartIfIdle(Duration::zero(), [this] { SubmitWrites(); });
 }
 
-void LogWriter::SubmitBatch() {
+void LogWriter::SubmitWrites() {
   if (!health_.ok()) return;
-  if (batches_.size() == 1) {
-    required_batch_number_ < GetOpenBatchNumber() ? SealConfirmation() : SealBatch();
+  if (PrefersFrames() && !intent_log_.IsBusy()) {
+    // Recovery may drop a batch that is not acknowledged, and would then miss the frames after it.
+    const bool is_next_in_order = acknowledged_batch_number_ + 1 == GetOpenBatchNumber();
+    if (!intent_log_.IsInitialized()) {
+      intent_log_.Initialize();
+    } else if (HasOpenWork() && is_next_in_order && FitsInFrame(0)) {
+      WriteFrame();
+    }
   }
-  submit_time_ = loop_.GetTime();
+  if (submit_time_.has_value()) return;
+  if (batches_.size() == 1) SealNextBatch();
+  if (batches_.size() == 1) return;
+  submit_time_ = batch_start_time_ = loop_.GetTime();
   WriteBatch();
+}
+
+void LogWriter::SealNextBatch() {
+  const bool is_confirmed = confirmed_batch_number_ == GetDurableBatchNumber();
+  // While a frame waits for the confirmation, about as much arrives as during the last batch.
+  const bool delays_frame = acknowledged_batch_number_ < GetDurableBatchNumber();
+  if (HasOpenWork()) {
+    if (!FitsInFrame(delays_frame ? sealed_size_ : 0)) return SealBatch();
+  } else if (IsWriteBackDue() || (!is_confirmed && GetEnd() == durable_commit_.end)) {
+    return SealWriteBack();
+  }
+  if (!is_confirmed) InsertConfirmation();
+}
+
+bool LogWriter::PrefersFrames() const {
+  return is_intent_log_enabled_ && intent_policy_.PrefersFrames() && GetIntentBlockCount() != 0 &&
+         !HasLossMark();
+}
+
+bool LogWriter::AreFramesUsable() const {
+  return PrefersFrames() && ring_batch_number_ && *ring_batch_number_ <= confirmed_batch_number_;
+}
+
+bool LogWriter::FitsInFrame(uint64_t added_size) const {
+  const uint32_t block_count =
+      GetFrameBlockCount(GetPayloadSize(log_tail_.size(), unframed_blocks_.size()) + added_size);
+  return AreFramesUsable() && sealed_.commit.GetFramePosition().has_value() &&
+         required_confirmed_number_ < GetOpenBatchNumber() &&
+         block_count <= intent_log_.GetFrameBlockLimit() && intent_log_.HasSpace(block_count);
+}
+
+bool LogWriter::IsWriteBackDue() const {
+  return sealed_.commit.GetFramePosition().has_value() &&
+         (!AreFramesUsable() || required_confirmed_number_ > sealed_.commit.batch_number ||
+          intent_log_.GetHead() - durable_frame_offset_ >= intent_log_.GetRings().block_count / 2);
+}
+
+void LogWriter::WriteFrame() {
+  MarkCovered("blockstore.frame_written");
+  open_commit_.checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
+  intent_log_.WriteFrame({open_commit_, log_tail_, unframed_blocks_});
+  unframed_blocks_.clear();
+  frame_size_ = std::exchange(batches_.back().size, 0);
+  frame_batch_number_ = open_commit_.batch_number++;
+}
+
+void LogWriter::FinishIntentWrite(const Status& status) {
+  pending_bytes_ -= std::exchange(frame_size_, 0);
+  if (absl::IsResourceExhausted(status)) {
+    // A batch holds the same blocks, and is repeated until there is space.
+    intent_policy_.EndSeries();
+    RequireBatch(frame_batch_number_);
+  } else if (!status.ok()) {
+    RecordError("write", status);
+  } else if (!ring_batch_number_.has_value()) {
+    superblock_.version = kMaxFormatVersion;
+    superblock_.intent_rings = intent_log_.GetRings();
+    for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
+    ring_batch_number_ = GetOpenBatchNumber();
+  } else {
+    Acknowledge(frame_batch_number_);
+  }
+  ScheduleSubmit();
+  RunWaiters();
+}
+
+void LogWriter::Acknowledge(uint64_t batch_number) {
+  acknowledged_batch_number_ = std::max(acknowledged_batch_number_, batch_number);
+  if (host_counter_ != nullptr) host_counter_->SetCommitCounter(acknowledged_batch_number_);
 }
 
 void LogWriter::WriteBatch() {
@@ -204,7 +343,7 @@ void LogWriter::FinishFlush(const Status& status) {
 void LogWriter::FinishAttempt() {
   if (!health_.ok()) return submit_time_.reset();
   if (!std::exchange(needs_retry_, false)) return FinishBatch();
-  submit_timer_.Start(kRetryDelay, [this] { WriteBatch(); });
+  retry_timer_.Start(kRetryDelay, [this] { WriteBatch(); });
 }
 
 void LogWriter::FinishBatch() {
@@ -212,7 +351,14 @@ void LogWriter::FinishBatch() {
   retried_error_ = absl::OkStatus();
   Batch& batch = batches_.front();
   confirmed_batch_number_ = durable_commit_.batch_number;
-  if (host_counter_ != nullptr) host_counter_->SetCommitCounter(confirmed_batch_number_);
+  Acknowledge(confirmed_batch_number_);
+  intent_log_.ReleaseBefore(std::exchange(durable_frame_offset_, batch.next_frame_offset));
+  if (batch.commit.batch_number > confirmed_batch_number_) {
+    first_verified_batch_number_ = confirmed_batch_number_ + 1;
+  }
+  if (batch.size != 0 && GetFrameBlockCount(batch.size) <= intent_log_.GetFrameBlockLimit()) {
+    intent_policy_.RecordSmallBatch(loop_.GetEventTime() - batch_start_time_);
+  }
   durable_commit_ = batch.commit;
   for (WriteBuffer* buffer : {&batch.data, &batch.cold_data}) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
@@ -240,7 +386,7 @@ void LogWriter::RunWaiters() {
   const Status health = health_;
   // Waiters that the callbacks add have their own timer or batch.
   for (size_t count = waiters_.size(); count > 0; --count) {
-    if (health.ok() && waiters_.front().batch_number > confirmed_batch_number_) return;
+    if (health.ok() && !IsDue(waiters_.front())) return;
     StatusCallback on_done = std::move(waiters_.front().on_done);
     waiters_.pop_front();
     on_done(health);

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/heap_prefault.h"
+#include "blockstore/log/intent_recovery.h"
 #include "blockstore/log/parity_table.h"
 #include "blockstore/log/replay_filter.h"
 #include "blockstore/run_in_parallel.h"
@@ -287,11 +288,14 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   }
   PETAL_CO_ASSIGN_OR_RETURN(
       store->last, co_await FindLastCommit(io, store->superblock, store->has_dropped_batch));
+  co_await ReadIntentLog(io, *store);
+  OverlayDevice overlay(io.device, store->frame_blocks);
+  const DeviceIo replay_io = {io.loop, overlay};
   const Commit& commit = store->last.commit;
   const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
   const size_t thread_count =
       std::clamp<uint64_t>(replay_size / options.log_bytes_per_recovery_thread, 1, kMaxThreadCount);
-  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store, thread_count));
+  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(replay_io, *store, thread_count));
   std::optional<FreeSpaceMap> free_space = FindFreeSpace(*store, thread_count);
   if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
     co_return absl::DataLossError("the log describes an inconsistent state");
@@ -302,6 +306,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
 }
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteFrameBlocks(io, store));
   for (const auto& repair : store.repairs) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
   }
@@ -312,7 +317,10 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
     PETAL_CO_RETURN_IF_ERROR(co_await RewriteSuperblocks(io, store.superblock));
   }
   // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
-  if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  // The outcome of the intent log needs two commit blocks too, like any acknowledged batch.
+  if (store.has_dropped_batch || store.has_read_intent_log) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  }
   // Confirms the last batch. That ends its verification, so all free locations can be reused.
   PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
   const Status parity_status = co_await UpgradeLogParity(io, store);

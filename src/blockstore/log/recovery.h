@@ -22,6 +22,12 @@ struct RecoveredStore {
   CommitBlock last;  // Durable.
   // The slot after `last` holds the commit block of an incomplete batch.
   bool has_dropped_batch = false;
+  // `last` continues its commit block with the intent log, and is durable only there.
+  bool has_read_intent_log = false;
+  // The blocks of those frames, which CommitRecovery writes.
+  BlockRepairs frame_blocks;
+  // Taken from `free_space` for the frames of this run.
+  IntentRings intent_rings;
   LogLayout log_layout;
   ParityTable parity_table;
   // Of the unfinished parity stripe.

@@ -35,9 +35,7 @@ SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, uint64
       reader_(reader),
       max_pending_bytes_(max_pending_bytes),
       total_block_count_(data_block_count),
-      capacity_block_count_(
-          total_block_count_ -
-          std::clamp<uint64_t>(total_block_count_ / 64, 64, 4 * BlockStore::kMaxTransferBlocks)),
+      capacity_block_count_(total_block_count_ - CountOverwriteReserve(total_block_count_)),
       log_reservation_(state, log, superblock.GetLogCapacity()) {}
 
 StoreUsage SpaceManager::GetUsage() const {
@@ -77,7 +75,8 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
     reserved_count = predict_reservation(counts.total - std::min(counts.total, replaced_count));
     const uint64_t max_used_count =
         std::max(capacity_block_count_, GetUsage().used_bytes / kBlockSize);
-    if ((counts.data > 0 && peak_data_count + reserved_count > total_block_count_) ||
+    const uint64_t location_count = total_block_count_ - log_.GetIntentBlockCount();
+    if ((counts.data > 0 && peak_data_count + reserved_count > location_count) ||
         peak_data_count + reserved_count + counts.damaged > max_used_count + replaced_count) {
       return MakeDeviceFullError();
     }
@@ -174,7 +173,7 @@ Status SpaceManager::EnsureFreeLocations(uint64_t data_block_count, uint64_t res
 bool SpaceManager::ReleaseLocations(uint64_t block_count) {
   // Recovery verifies all data of the last batch, including blocks that the same batch replaced.
   // A batch's frees therefore wait until the batch after it is durable.
-  uint64_t batch_number_limit = log_.GetDurableBatchNumber();
+  uint64_t batch_number_limit = log_.GetFirstVerifiedBatchNumber();
   if (const auto start = reader_.GetOldestStart()) {
     batch_number_limit = std::min(batch_number_limit, start->batch_number);
   }

@@ -9,6 +9,14 @@
 
 namespace petal::blockstore {
 
+inline constexpr uint64_t kMinOverwriteReserve = 64;
+
+// Returns how many of `data_block_count` blocks are kept for overwrites on a full device.
+inline uint64_t CountOverwriteReserve(uint64_t data_block_count) {
+  return std::clamp(data_block_count / 64, kMinOverwriteReserve,
+                    4 * BlockStore::kMaxTransferBlocks);
+}
+
 // Decides whether a mutation fits on the device, and when freed locations can be reused.
 // Block data and the LogReservation share the data area.
 class SpaceManager {
@@ -42,7 +50,8 @@ class SpaceManager {
 
   // Returns the locations for the data of an admitted mutation, valid until the next call.
   const Allocation& Allocate(SegmentId segment, uint64_t first_block, uint32_t block_count) {
-    return allocator_.Allocate(segment, first_block, block_count, log_.GetOpenBatchNumber());
+    return allocator_.Allocate(segment, first_block, block_count,
+                               log_.GetFirstUnsealedBatchNumber());
   }
 
   std::optional<Location> AllocateOverflowBlock();

@@ -15,13 +15,14 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void RunSeeds(uint64_t default_count, void (*run_seed)(RandomWorkload&)) {
+void RunSeeds(uint64_t default_count, void (*run_seed)(RandomWorkload&),
+              bool uses_intent_log = false) {
   GetCoverageCounts().clear();
   const uint64_t first_seed = GetEnvironmentNumber("PETAL_FIRST_SEED", 0);
   const uint64_t end_seed = first_seed + GetEnvironmentNumber("PETAL_SEED_COUNT", default_count);
   for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    RandomWorkload workload(seed);
+    RandomWorkload workload(seed, uses_intent_log);
     run_seed(workload);
   }
 }
@@ -59,6 +60,13 @@ TEST(CrashTest, RecoversAPrefixWithEveryConfirmedMutation) {
                  "replica_deleted_during_image", "hidden_records_collected",
                  "damaged_record_keeps_data", "superseded_images_skipped", "log_overflow",
                  "stripe_defragmented", "move_abandoned", "discard", "log_reservation_reclaimed"});
+}
+
+TEST(CrashTest, RecoversEveryMutationThatTheIntentLogConfirmed) {
+  RunSeeds(200, RunCrashSeed, /*uses_intent_log=*/true);
+  ExpectCovered({"frame_recovered", "torn_batch_dropped", "checkpoint_resumed", "device_full",
+                 "log_overflow", "stripe_defragmented", "discard"});
+  EXPECT_EQ(GetCoverageCounts()["blockstore.frame_may_be_lost"], 0);
 }
 
 // Whatever the device does, Open fails or no block has older data.

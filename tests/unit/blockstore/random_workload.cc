@@ -9,14 +9,15 @@ namespace petal::blockstore {
 // The last 15% of a test device, which tombstones may not take.
 constexpr uint64_t kTombstoneReserveBlockCount = 180;
 
-RandomWorkload::RandomWorkload(uint64_t seed)
+RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log)
     : host_(seed, kMinDeviceSize + seed % 3 * 100 * kBlockSize),
       random_(host_.GetSimulation().GetRandom()),
       segment_count_(random_.DrawOneOf({1, 2, 6})),
       block_limit_(random_.DrawOneOf({6, 70, 600, 2100})),
       max_write_blocks_(random_.DrawOneOf({1, 4, 64})),
       removal_probability_(random_.DrawOneOf({0.05, 1.0})),
-      wait_probability_(random_.DrawOneOf({0.02, 0.2, 0.7})) {
+      wait_probability_(random_.DrawOneOf({0.02, 0.2, 0.7})),
+      uses_intent_log_(uses_intent_log) {
   host_.GetOptions() = {
       .max_pending_bytes = random_.DrawOneOf({64 * kKiB, 64 * kMiB}),
       .log_block_count = seed % 7 < 3 ? seed % 7 * 5 + 1 : 0,
@@ -27,6 +28,13 @@ RandomWorkload::RandomWorkload(uint64_t seed)
       .idle_time = 80us,
       .discard_delay = 1ms,
       .log_bytes_per_recovery_thread = seed % 5 == 4 ? kKiB : 32 * kMiB};
+  if (uses_intent_log) {
+    BlockStoreOptions& options = host_.GetOptions();
+    options.max_batch_bytes = std::max(options.max_batch_bytes, 32 * kKiB);
+    options.intent_ring_block_count = random_.DrawOneOf({8, 21, 64});
+    options.intent_log_entry_batch_count = 1;
+    options.intent_log_idle_time = random_.DrawOneOf<Duration>({1ms, 20ms, 20ms});
+  }
   host_.GetDrive().SetNativeDurableWrite(seed % 4 == 3);
   host_.GetDrive().SetDiscardSupport(seed % 2 == 0);
   EXPECT_EQ(host_.Format(), absl::OkStatus());
@@ -68,6 +76,7 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
 
 void RandomWorkload::RunOperations(uint64_t count) {
   host_.GetStore().EnableDefragmentation();
+  host_.GetStore().SetIntentLogEnabled(uses_intent_log_ && random_.DrawChance(0.95));
   for (uint64_t i = 0; i < count && !testing::Test::HasFailure(); ++i) {
     const SegmentId segment = DrawSegment();
     const uint64_t choice = random_.DrawBelow(100);
@@ -244,12 +253,14 @@ void RandomWorkload::StartRead(SegmentId segment) {
 }
 
 void RandomWorkload::StartWaitDurable() {
-  host_.GetStore().WaitDurable(
-      [this, count = confirmed_count_ + unconfirmed_mutations_.size()](const Status& status) {
-        ASSERT_EQ(status, absl::OkStatus());
-        ConfirmMutations(count);
-        confirmed_commit_counter_ = host_.GetStore().GetCommitCounter();
-      });
+  const auto wait = uses_intent_log_ && random_.DrawChance(0.95) ? &BlockStore::WaitRecoverable
+                                                                 : &BlockStore::WaitDurable;
+  (host_.GetStore().*
+   wait)([this, count = confirmed_count_ + unconfirmed_mutations_.size()](const Status& status) {
+    ASSERT_EQ(status, absl::OkStatus());
+    ConfirmMutations(count);
+    confirmed_commit_counter_ = host_.GetStore().GetCommitCounter();
+  });
 }
 
 void RandomWorkload::WaitDurable() {

@@ -11,7 +11,7 @@ namespace petal::blockstore {
 // a test failure. The seed also chooses the store's limits and the mix of operations.
 class RandomWorkload {
  public:
-  explicit RandomWorkload(uint64_t seed);
+  explicit RandomWorkload(uint64_t seed, bool uses_intent_log = false);
 
   StoreHost& GetHost() { return host_; }
   // From now on, data may read as damaged.
@@ -56,6 +56,7 @@ class RandomWorkload {
   const uint64_t max_write_blocks_;
   const double removal_probability_;  // Scales the operations that shrink the state.
   const double wait_probability_;
+  const bool uses_intent_log_;
   bool is_damage_allowed_ = false;
   uint64_t next_value_ = 1;
   ModelStore model_;
