@@ -177,7 +177,15 @@ def replace_dead_device(deployment):
     path.write_text(path.read_text().replace("nvme-B", "nvme-C"))
     deployment.add_device("storage-1", "C")
     deployment.run_documented("petal storage format /dev/disk/by-id/nvme-C", machine="storage-1")
+    deployment.run_documented(
+        "petal server add-device storage-1 /dev/disk/by-id/nvme-C",
+        "petal server drain storage-1 --device /dev/disk/by-id/nvme-A",
+        "petal server remove storage-1 --device /dev/disk/by-id/nvme-A",
+        "petal server maintenance storage-1 --duration 2h",
+        "petal server maintenance storage-1 --end", machine="storage-1")
+    deployment.wait_until_healthy(5)
     deployment.stop("storage-1")
+    deployment.run("petal storage format --erase-data /dev/disk/by-id/nvme-A", "storage-1")
     deployment.start("storage-1")
     deployment.wait_until_healthy(6)
 

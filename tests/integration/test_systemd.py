@@ -309,6 +309,14 @@ def replace_dead_device(site):
     site.wait_until_healthy(7)
     site.edit_config(machine, "storage", lambda text: text.replace("nvme-B", "nvme-C"))
     site.run_documented("sudo petal storage format /dev/disk/by-id/nvme-C", machine=machine)
+    site.run_documented(
+        "petal server add-device storage-1 /dev/disk/by-id/nvme-C",
+        "petal server drain storage-1 --device /dev/disk/by-id/nvme-A",
+        "petal server remove storage-1 --device /dev/disk/by-id/nvme-A",
+        "petal server maintenance storage-1 --duration 2h",
+        "petal server maintenance storage-1 --end")
+    site.wait_until_healthy(7)
+    machine.run("sudo petal storage format --erase-data /dev/disk/by-id/nvme-A")
     site.restart_daemon(machine, "storage")
     site.wait_until_healthy(8)
 
