@@ -322,7 +322,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       }
       result = replica->ApplyWrite(request, data);
       if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});
-      return store->GetBlocks().WaitDurable(
+      return store->GetBlocks().WaitRecoverable(
           [operation = BeginOperation(*store, request, flags, arrival_time)](const Status& status) {
             operation.connection->FinishOperation(
                 operation, status.ok() ? IoResult::kOk : IoResult::kRetry, {});

@@ -57,7 +57,25 @@ Replica* LocalStore::ApplyView(const SegmentView& view) {
   }
   replica->ApplyView(view);
   quota_.SetExtra(view.id, replica->GetView().config.IsExtraReplica(GetId()));
+  const SegmentConfig& config = replica->GetView().config;
+  const ReplicaEntry* entry = config.FindReplica(GetId());
+  SetUnmirrored(view.id,
+                entry != nullptr && entry->IsCurrent() && !config.HasOtherCurrentReplica(GetId()));
   return replica;
+}
+
+void LocalStore::AllowIntentLog() {
+  is_intent_log_allowed_ = true;
+  GetBlocks().SetIntentLogEnabled(unmirrored_.empty());
+}
+
+void LocalStore::SetUnmirrored(SegmentId segment, bool is_unmirrored) {
+  if (is_unmirrored) {
+    unmirrored_.insert(segment);
+  } else {
+    unmirrored_.erase(segment);
+  }
+  if (is_intent_log_allowed_) AllowIntentLog();
 }
 
 void LocalStore::CheckConflicts(const pb::MapUpdate& update) {
@@ -78,6 +96,7 @@ void LocalStore::DeleteReplica(SegmentId segment) {
   reported_.erase(segment);
   damaged_.erase(segment);
   quota_.SetExtra(segment, false);
+  SetUnmirrored(segment, false);
   GetBlocks().DeleteReplica(segment);
 }
 

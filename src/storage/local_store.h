@@ -49,6 +49,9 @@ class LocalStore final : private FairScheduler::Backend {
   void CheckConflicts(const pb::MapUpdate& update);
   // Returns the replica if the view names this store or replaces one that did; otherwise null.
   Replica* ApplyView(const SegmentView& view);
+  // From now on, the store uses its intent log while each of its current replicas has a current
+  // peer. A destroyed frame makes all of them need a witness.
+  void AllowIntentLog();
   void ApplyLayers(DiskId disk, const LayerSet& layers);
   void DeleteDisk(DiskId disk);
   // Deletes the replicas that a complete map of `epoch` omits.
@@ -99,6 +102,7 @@ class LocalStore final : private FairScheduler::Backend {
   Future<Status> WaitDurable();
 
  private:
+  void SetUnmirrored(SegmentId segment, bool is_unmirrored);
   bool IsAtPendingLimit() const override;
   void WaitForCommit(Callback on_done) override;
 
@@ -125,6 +129,9 @@ class LocalStore final : private FairScheduler::Backend {
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
   std::set<SegmentId> damaged_;
+  // The segments whose config has no current replica but this store's.
+  std::set<SegmentId> unmirrored_;
+  bool is_intent_log_allowed_ = false;
   // Those for the next heartbeat. ScanReplicas adds all again.
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;

@@ -56,6 +56,9 @@ Status StoreProperties::BeginBoot() {
     last_boot.set_commit_counter(device_.store->GetCommitCounter());
     if (const HostCounter* counter = device_.store->GetHostCounter())
       CompareWithHost(*counter, last_boot);
+    if (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE) {
+      last_boot.set_integrity(pb::Boot::ROLLED_BACK);
+    }
   }
   // The first entry is the last that is known to be registered.
   if (message_.boots_size() >= kMaxBootCount) message_.mutable_boots()->DeleteSubrange(1, 1);

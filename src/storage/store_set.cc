@@ -71,6 +71,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     if (store->GetId() == 0) continue;
     store->GetBlocks().EnableIndexCompaction();
     store->GetBlocks().EnableDefragmentation();
+    if (update.feature_level() >= kFeatureLevelV06) store->AllowIntentLog();
     const auto is_stored = [&](const pb::DiskLayers& disk) {
       return HoldsDisk(*store, disk.disk());
     };

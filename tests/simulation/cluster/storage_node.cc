@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "simulation/checker/frame_observer.h"
+
 namespace petal {
 
 StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
@@ -21,7 +23,7 @@ void StorageNode::AddDrive(uint64_t size) {
   drives_.push_back(&GetProcess().AddDrive(size));
   drives_.back()->SetNativeDurableWrite(GetConfig().has_native_durable_write);
   drives_.back()->SetDiscardSupport(GetConfig().supports_discard);
-  drives_.back()->SetDurabilityObserver(on_durable_);
+  drives_.back()->SetDurabilityObserver(FrameObserver(on_durable_));
 }
 
 std::string StorageNode::GetDriveLabel(size_t index) { return fmt::format("drive-{}", index); }

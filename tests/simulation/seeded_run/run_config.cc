@@ -50,6 +50,10 @@ RunConfig RunConfig::Draw(Random& random, FeatureLevel feature_level) {
   cluster.block_store.image_record_bytes = random.DrawOneOf<uint64_t>({1, 2 * kKiB});
   cluster.block_store.idle_time = random.DrawOneOf<Duration>({8ms, 1s});
   cluster.block_store.discard_delay = random.DrawOneOf<Duration>({20ms, 10s});
+  if (cluster.block_store.image_record_bytes != 1) {
+    cluster.block_store.intent_log_entry_batch_count = 1;
+    cluster.block_store.intent_log_idle_time = cluster.block_store.idle_time;
+  }
   cluster.supports_discard = random.DrawChance(0.5);
   if (feature_level >= kFeatureLevelV06 && cluster.storage_count >= 3) {
     config.three_copy_probability = random.DrawOneOf({0.0, 0.0, 0.3, 0.5, 0.9});
