@@ -24,7 +24,8 @@ add_executable(scenario_test ${scenario_sources})
 target_link_libraries(scenario_test PRIVATE petal_simulated_cluster GTest::gmock GTest::gtest_main)
 
 add_executable(petal_simulator main.cc)
-target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11)
+target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11
+                      petal_allocator)
 
 foreach(index RANGE 7)
   add_test(NAME scenario_test_${index} COMMAND scenario_test)
