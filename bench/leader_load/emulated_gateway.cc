@@ -14,7 +14,10 @@ EmulatedGateway::EmulatedGateway(Node node, SharedState& shared)
 void EmulatedGateway::CheckView(const SegmentView& view) {
   const auto earlier = unserved_.extract(view.id);
   for (const ReplicaEntry& entry : view.config.replicas) {
-    if (!entry.IsInWriteSet() || shared_.incarnations[entry.store] == entry.incarnation) continue;
+    // The first views may arrive before their servers have registered.
+    if (shared_.kill_count == 0 || !entry.IsInWriteSet() ||
+        shared_.incarnations[entry.store] == entry.incarnation)
+      continue;
     const std::string& address = view.GetAddress(entry);
     unserved_[view.id].push_back(address);
     ++failed_servers_.try_emplace(address, FailedServer{node_.loop.GetEventTime()})

@@ -53,6 +53,7 @@ void AddDisk(GlobalState& state, const DiskShape& disks, const std::string& gate
     request.mutable_create_snapshot()->set_snapshot(fmt::format("daily-{}", number));
     ApplyOrAbort(state, command);
   }
+  admin.set_attachment_id(state.epoch);
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(gateway);
   ApplyOrAbort(state, command);

@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <future>
+#include <sstream>
 
 #include "cli/local/layout.h"
 #include "daemon/credential_files.h"
@@ -161,8 +162,10 @@ class Experiment {
   // Every running node is registered, and no segment is worse off than the failures require.
   bool IsSettled(const pb::ClusterStatus& status) const {
     const bool is_complete = up_server_count_ == options_.fleet.server_count;
-    return std::ranges::count(status.metadata_servers(), "learner",
-                              &pb::MetadataServerInfo::state) == 0 &&
+    return std::ranges::count(status.metadata_servers(), "follower",
+                              &pb::MetadataServerInfo::state) +
+                   1 ==
+               std::ranges::count_if(processes_, &MetadataProcess::IsRunning) &&
            status.up_server_count() == up_server_count_ &&
            status.unavailable_segment_count() == 0 && (!is_complete || status.health() == "ok") &&
            std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected) ==
@@ -247,7 +250,10 @@ Task<Status> InstallInitialState(UringLoop& loop, const Options& options,
     const std::string new_state = BuildInitialState(options.fleet, options.disks);
     std::ofstream(path) << new_state;
   }
-  PETAL_CO_ASSIGN_OR_RETURN(std::string state, ReadFile(path));
+  std::ostringstream content;
+  if (!(content << std::ifstream(path).rdbuf()))
+    co_return absl::NotFoundError("cannot read " + path.string());
+  std::string state = std::move(content).str();
   const std::function<void(Callback)> post_to_loop = [&loop](Callback callback) {
     loop.PostFromAnyThread(std::move(callback));
   };

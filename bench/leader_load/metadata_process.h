@@ -27,6 +27,7 @@ class MetadataProcess {
   void Start();
   void Kill();
   void Pause();
+  bool IsRunning() const { return watcher_.GetTaskCount() != 0; }
   bool IsLeader() const { return is_leader_; }
 
   // Returns the usage since the previous call.
