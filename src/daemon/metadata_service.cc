@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "daemon/credential_files.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr Duration kDescriptorCheckInterval = 500ms;
 // The successor may lack descriptors too, and each change of leader interrupts all sessions.
 constexpr Duration kMinTransferInterval = 30s;
+constexpr unsigned kMaxMetadataThreadCount = 8;
 
 class MetadataService final : public Service {
  public:
@@ -82,6 +84,8 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
 MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
   MetadataOptions options;
   options.cluster = cluster;
+  options.worker_count =
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxMetadataThreadCount) - 1;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
   options.address = config.address.Format();
   options.listen_address = GetListenAddress(config.address, config.listen_host).Format();

@@ -58,7 +58,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   void ReportMetrics(MetricSink& sink) override {
     // Measuring serializes the state, so it is repeated less often as the state grows.
     if (node_.loop.GetTime() >= next_measurement_time_) {
-      state_bytes_ = SaveState(state_).size();
+      state_bytes_ = SaveState(state_, workers_).size();
       next_measurement_time_ =
           node_.loop.GetTime() + kMeasurementDelayPerByte * static_cast<int64_t>(state_bytes_);
     }
@@ -82,7 +82,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     return result.SerializeAsString();
   }
 
-  std::string SaveSnapshot() const override { return SaveState(state_); }
+  std::string SaveSnapshot() const override { return SaveState(state_, workers_); }
 
   void RestoreSnapshot(std::string_view snapshot) override {
     PETAL_CHECK(leader_ == nullptr);
@@ -96,9 +96,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     spdlog::info("{} at epoch {}", is_leader ? "leading" : "no longer leading", state_.epoch);
     leader_.reset();
     if (!is_leader || is_superseded_) return;
-    leader_ =
-        std::make_unique<Leader>(node_, state_, *log_, member_levels_, options_.get_unix_time_ms,
-                                 [this](Channel& channel) { listener_.Disconnect(channel); });
+    leader_ = std::make_unique<Leader>(node_, workers_, state_, *log_, member_levels_,
+                                       options_.get_unix_time_ms,
+                                       [this](Channel& channel) { listener_.Disconnect(channel); });
     pb::Request announcement;
     announcement.set_announce_leader(options_.address);
     listener_.NotifyNodes(announcement);
@@ -179,6 +179,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
 
   MetadataOptions options_;
   Node node_;
+  mutable ThreadPool workers_{options_.worker_count};
   GlobalState state_;
   bool is_superseded_ = false;
   MemberFeatureLevels member_levels_;

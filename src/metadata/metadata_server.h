@@ -23,6 +23,8 @@ struct MetadataOptions {
   paxos::LogOptions log;
   // Milliseconds since 1970, only to label events. Without it they carry 0.
   std::function<int64_t()> get_unix_time_ms;
+  // Threads beside that of the event loop, for the work that grows with the number of segments.
+  size_t worker_count = 0;
 
   const std::string& GetListenAddress() const {
     return listen_address.empty() ? address : listen_address;

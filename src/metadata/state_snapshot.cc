@@ -1,10 +1,11 @@
 #include "metadata/state_snapshot.h"
 
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "metadata/disk_ranges.h"
 #include "protocol/arena_message.h"
 
 namespace petal {
@@ -25,9 +26,6 @@ constexpr uint64_t kLacksSpareSpaceFlag = 8192;
 // Beside the state of a replica. The sealed version follows the join epoch.
 constexpr uint64_t kNewSpareFlag = 8;
 constexpr uint64_t kSealedVersionFlag = 16;
-// Typical sizes in a snapshot.
-constexpr size_t kBytesPerDisk = kKiB;
-constexpr size_t kBytesPerStore = 256;
 
 // Segments are most of the state, so they are stored as bare numbers: about 20 bytes each.
 void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Snapshot::Disk& disk) {
@@ -62,10 +60,11 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
 }
 
 // Concatenated messages are parsed as one. A message of all disks would take six times the memory.
-void AppendDisks(const GlobalState& state, std::string& bytes) {
+std::string SaveDisks(const GlobalState& state, const DiskRange& range) {
+  std::string bytes;
   pb::Snapshot part;
   pb::Snapshot::Disk& saved = *part.add_disks();
-  for (const auto& [id, disk] : state.disks) {
+  for (const auto& [id, disk] : range) {
     const PlacementDisk& placed = state.placement.disks.at(id);
     *saved.mutable_record() = disk.record;
     saved.set_ring_template(placed.ring_template);
@@ -74,6 +73,7 @@ void AppendDisks(const GlobalState& state, std::string& bytes) {
     for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
     part.AppendToString(&bytes);
   }
+  return bytes;
 }
 
 Status MakeDamageError() {
@@ -164,6 +164,11 @@ Status ParseCommand(std::string_view bytes, pb::Command& command) {
 }
 
 std::string SaveState(const GlobalState& state) {
+  ThreadPool no_workers;
+  return SaveState(state, no_workers);
+}
+
+std::string SaveState(const GlobalState& state, ThreadPool& workers) {
   ArenaMessage<pb::Snapshot> arena;
   pb::Snapshot& snapshot = *arena;
   snapshot.set_format_version(GetStateFormatVersion(state.feature_level));
@@ -205,11 +210,12 @@ std::string SaveState(const GlobalState& state) {
   snapshot.set_max_read_lease_ns(state.max_read_lease.count());
   snapshot.set_unproven_epoch(state.unproven_epoch);
   snapshot.set_last_witness_store_id(state.last_witness_store_id);
-  std::string bytes;
-  bytes.reserve(kBytesPerDisk * state.disks.size() + kBytesPerStore * state.stores.size());
-  snapshot.AppendToString(&bytes);
-  AppendDisks(state, bytes);
-  return bytes;
+  const std::vector<DiskRange> ranges = DivideDisks(state);
+  std::vector<std::string> parts(1 + ranges.size());
+  workers.ForEachIndex(parts.size(), /*chunk_size=*/2, [&](size_t index) {
+    parts[index] = index == 0 ? snapshot.SerializeAsString() : SaveDisks(state, ranges[index - 1]);
+  });
+  return absl::StrJoin(parts, "");
 }
 
 StatusOr<GlobalState> RestoreState(std::string_view bytes) {

@@ -4,11 +4,13 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "base/thread_pool.h"
 #include "metadata/global_state.h"
 
 namespace petal {
 
 std::string SaveState(const GlobalState& state);
+std::string SaveState(const GlobalState& state, ThreadPool& workers);
 
 // Fails as CheckStateFormat does, or with DataLoss if the snapshot is malformed or inconsistent.
 StatusOr<GlobalState> RestoreState(std::string_view bytes);

@@ -14,6 +14,7 @@ namespace {
 
 // Bounds the log in memory when commands are large.
 constexpr uint64_t kMaxBytesBetweenSnapshots = 32 * kMiB;
+constexpr uint64_t kSnapshotBytesPerInterval = 24 * kMiB;
 
 SnapshotFile MakeSnapshotFile(std::string bytes, uint64_t slot) {
   const uint64_t checksum = ComputeChecksum(bytes);
@@ -58,8 +59,11 @@ std::vector<std::string> Learner::ChooseNextEntry() {
   PETAL_CHECK(entry != nullptr);
   context_.store.EditState().set_chosen_slot(entry->slot());
   std::vector<std::string> results = ApplyValue(entry->value());
-  if (!is_saving_ && (command_count_ >= context_.options.snapshot_interval ||
-                      command_bytes_ >= kMaxBytesBetweenSnapshots)) {
+  // The intervals grow with the state, so that snapshots cost each command a bounded time.
+  const uint64_t scale =
+      1 + (snapshot_.bytes ? snapshot_.bytes->size() / kSnapshotBytesPerInterval : 0);
+  if (!is_saving_ && (command_count_ >= scale * context_.options.snapshot_interval ||
+                      command_bytes_ >= scale * kMaxBytesBetweenSnapshots)) {
     TakeSnapshot(context_.configuration);
   }
   return results;

@@ -1,5 +1,7 @@
 #include "protocol/channel.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include "base/coverage.h"
 #include "protocol/arena_message.h"
 #include "protocol/conversions.h"
@@ -99,19 +101,50 @@ Future<CallResult> Channel::Call(const pb::Request& request, Duration timeout) {
 
 void Channel::Call(const pb::Request& request, Duration timeout,
                    std::function<void(CallResult)> on_done) {
+  StartCall(request.SerializeAsString(), timeout, std::move(on_done), nullptr);
+}
+
+Future<StatusOr<std::string>> Channel::CallSerialized(std::string request, Duration timeout) {
+  Future<StatusOr<std::string>> future(node_.loop);
+  const auto on_done = [set_result = future.GetSetter()](const CallResult& result) {
+    result.ok() ? set_result(result->SerializeAsString()) : set_result(result.status());
+  };
+  StartCall(std::move(request), timeout, on_done, future.GetSetter());
+  return future;
+}
+
+void Channel::StartCall(std::string request, Duration timeout,
+                        std::function<void(CallResult)> on_done,
+                        std::function<void(std::string)> on_bytes) {
   if (!IsOpen()) return on_done(absl::UnavailableError(close_reason_.message()));
   const uint64_t id = next_call_id_++;
   PendingCall& call = calls_.try_emplace(id, node_.loop).first->second;
   call.on_done = std::move(on_done);
+  call.on_bytes = std::move(on_bytes);
   call.timer.Start(timeout, [this, id] {
     FinishCall(id, absl::DeadlineExceededError("no response within the timeout"));
   });
   // Concatenated messages are parsed as one, which saves a copy of `request`.
   pb::Request identifier;
   identifier.set_id(id);
-  std::string bytes = request.SerializeAsString();
-  identifier.AppendToString(&bytes);
-  SendBytes(FrameType::kRequest, bytes);
+  identifier.AppendToString(&request);
+  SendBytes(FrameType::kRequest, request);
+}
+
+Status Channel::HandleResponse(ByteSpan body) {
+  google::protobuf::io::CodedInputStream input(body.data(), static_cast<int>(body.size()));
+  uint64_t id = 0;
+  if (input.ExpectTag(pb::Response::kIdFieldNumber << 3) && input.ReadVarint64(&id) &&
+      calls_.contains(id) && calls_.at(id).on_bytes) {
+    calls_.extract(id).mapped().on_bytes(std::string(AsStringView(body)));
+    return absl::OkStatus();
+  }
+  pb::Response response;
+  if (!ParseMessage(body, response)) return MakeMalformedError();
+  id = response.id();
+  const Status status = Decode(response.error());
+  FinishCall(id, status.ok() ? CallResult(std::move(response)) : status);
+  return absl::OkStatus();
 }
 
 void Channel::FinishCall(uint64_t id, CallResult result) {
@@ -268,11 +301,7 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
     }
     UpdateThrottling();
   } else if (type == FrameType::kResponse) {
-    pb::Response response;
-    if (!ParseMessage(body, response)) return MakeMalformedError();
-    const uint64_t id = response.id();
-    const Status status = Decode(response.error());
-    FinishCall(id, status.ok() ? CallResult(std::move(response)) : status);
+    return HandleResponse(body);
   } else if (type == FrameType::kTunnel) {
     return tunnels_.HandleFrame(body);
   } else if (handlers->on_frame) {

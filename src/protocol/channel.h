@@ -95,12 +95,17 @@ class Channel final : public std::enable_shared_from_this<Channel>,
 
   // Sends a request that has no response.
   void Notify(const pb::Request& request) { SendMessage(FrameType::kRequest, request); }
+  void NotifySerialized(std::string_view request) { SendBytes(FrameType::kRequest, request); }
 
   // Fails with the peer's error, with DeadlineExceeded after `timeout`, or with Unavailable if the
   // channel closes.
   Future<CallResult> Call(const pb::Request& request, Duration timeout);
   // As above. `on_done` may run inside this method or Close(), so it must only record the result.
   void Call(const pb::Request& request, Duration timeout, std::function<void(CallResult)> on_done);
+
+  // As Call, for a serialized pb::Request and pb::Response, which other threads can then encode and
+  // decode. The peer's error is part of the response.
+  Future<StatusOr<std::string>> CallSerialized(std::string request, Duration timeout);
 
   void Respond(uint64_t request_id, CallResult result);
 
@@ -161,6 +166,8 @@ class Channel final : public std::enable_shared_from_this<Channel>,
     explicit PendingCall(EventLoop& loop) : timer(loop) {}
     Timer timer;
     std::function<void(CallResult)> on_done;
+    // If set, it gets the response before that is parsed.
+    std::function<void(std::string)> on_bytes;
   };
 
   size_t OnData(ByteSpan data) override;
@@ -182,6 +189,9 @@ class Channel final : public std::enable_shared_from_this<Channel>,
   uint32_t GetMaxFrameSize(FrameType type) const;
   void UpdateThrottling();
   void SendBytes(FrameType type, std::string_view bytes);
+  void StartCall(std::string request, Duration timeout, std::function<void(CallResult)> on_done,
+                 std::function<void(std::string)> on_bytes);
+  Status HandleResponse(ByteSpan body);
   void FinishCall(uint64_t id, CallResult result);
   void ForwardFrame(Channel& destination, FrameType type, ByteSpan body);
 

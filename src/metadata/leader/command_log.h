@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/message_limiter.h"
@@ -11,6 +12,8 @@
 #include "metadata/leader/capacity/space_ledger.h"
 #include "metadata/leader/membership/store_counters.h"
 #include "metadata/leader/reconfiguration/damage_reports.h"
+#include "metadata/leader/segment_change.h"
+#include "metadata/leader/sessions/encoded_changes.h"
 #include "metadata/leader/sessions/update_pacer.h"
 #include "metadata/leader/sessions/work_queue.h"
 #include "paxos/replicated_log.h"
@@ -43,6 +46,9 @@ class CommandLog {
   Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
                                     const SegmentConfig* config);
 
+  // As above, in one command. Yields whether each change has applied.
+  Future<std::vector<bool>> CommitSegmentChanges(std::span<const SegmentChange> changes);
+
   // Raises SegmentRecord::watermark, before any later CommitSegmentChange applies.
   void AddWatermark(SegmentId id, Version version);
 
@@ -66,8 +72,14 @@ class CommandLog {
 
  private:
   using ResultCallback = std::function<void(StatusOr<pb::CommandResult>)>;
+  // No change has applied if the result lists none.
+  using BatchCallback = std::function<void(const pb::CommandResult&)>;
 
-  void Propose(pb::Command& command, ResultCallback on_done);
+  // `changes` is a serialized pb::Command, which completes `command`.
+  void Propose(pb::Command& command, std::string changes, ResultCallback on_done);
+  // Returns the index of `change` in the next command, or nothing if it is invalid.
+  std::optional<int> BatchChange(const SegmentChange& change);
+  void AddBatchCallback(BatchCallback on_done);
   void FlushBatch();
   bool AdmitEvent(const std::string& text);
   void BatchEvent(std::string text);
@@ -82,7 +94,9 @@ class CommandLog {
   Status halt_reason_;
   StoreId last_witness_store_id_ = 0;
   std::unique_ptr<ArenaMessage<pb::Command>> batch_ = std::make_unique<ArenaMessage<pb::Command>>();
-  std::vector<std::function<void(Epoch)>> batch_callbacks_;
+  std::string batch_changes_;
+  int batch_change_count_ = 0;
+  std::vector<BatchCallback> batch_callbacks_;
   std::set<std::string> recurring_events_;
   Time recurring_events_expiry_;
   MessageLimiter event_limiter_{{.max_count = 60, .interval = 2h, .max_key_count = 16384}};
@@ -90,20 +104,24 @@ class CommandLog {
   Timer flush_timer_;
 };
 
+// For LeaderContext::RunInParallel.
+inline constexpr size_t kSegmentsPerChunk = 32;
+
 // What the parts of a leader share. They exist only while this server leads.
 struct LeaderContext {
   Node& node;
   const GlobalState& state;
   CommandLog& log;
+  ThreadPool& workers;
   // Follows state.placement, and adds the usage, load and liveness that this leader has observed.
   PlacementInput placement = state.placement;
   ViewSigner view_signer;
   StoreCounters counters;
   // Registrations and subscriptions.
-  WorkQueue session_requests{node.loop};
+  WorkQueue session_requests{node.loop, workers};
   // Closing a session closes its channel, so an update may refer to its session.
-  WorkQueue urgent_updates{node.loop};
-  WorkQueue deferrable_updates{node.loop};
+  WorkQueue urgent_updates{node.loop, workers};
+  WorkQueue deferrable_updates{node.loop, workers};
   UpdatePacer pacer;
   SpaceLedger space{node.loop, state, placement};
   DamageReports damage{state};
@@ -113,18 +131,31 @@ struct LeaderContext {
   std::optional<std::set<ServerId>> held_servers;
   // Whether the state provably has the latest configs of a disk. Set by StateProof.
   std::function<bool(DiskId)> is_disk_proven = [](DiskId) { return true; };
+  // Set during RunInParallel.
+  std::optional<Time> fixed_time;
 
-  Time GetTime() const { return node.loop.GetTime(); }
+  // Calls `body` for each index below `count`, on all of the leader's threads. `body` may read the
+  // leader's state and call GetTime, but must not change that state or use the event loop.
+  void RunInParallel(size_t count, size_t chunk_size, absl::FunctionRef<void(size_t)> body) {
+    fixed_time = GetTime();
+    workers.ForEachIndex(count, chunk_size, body);
+    fixed_time.reset();
+  }
+  // Returns the segments that meet `predicate`, which runs as in RunInParallel.
+  std::vector<SegmentId> ListSegments(
+      absl::FunctionRef<bool(SegmentId, const SegmentRecord&)> predicate);
+
+  Time GetTime() const { return fixed_time ? *fixed_time : node.loop.GetTime(); }
   // A gateway may still use the lease of an earlier leader.
   Duration GetMaxReadLease() const {
     return std::max(node.GetTiming().read_lease, state.max_read_lease);
   }
 
-  // Every view for a gateway needs this.
-  void EncodeSignedView(const SegmentView& view, pb::SegmentView& message) {
-    EncodeInto(view, message);
-    view_signer.SetKey(state.view_key);
-    view_signer.SignInPlace(message);
+  // `request` has the other fields of the map update. Concatenated messages are parsed as one.
+  void SendUpdate(const std::shared_ptr<Channel>& channel, const pb::Request& request,
+                  const EncodedChanges& changes) {
+    pacer.RecordSent(channel, state.epoch, changes.view_count);
+    channel->NotifySerialized(request.SerializeAsString() + changes.bytes);
   }
 
   void AddMetadataAddresses(pb::MapUpdate& update) const {

@@ -36,12 +36,12 @@ Task<> Respond(Task<CallResult> handler, Responder responder) {
 
 }  // namespace
 
-Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
+Leader::Leader(Node& node, ThreadPool& workers, GlobalState& state, paxos::ReplicatedLog& log,
                const MemberFeatureLevels& member_levels, std::function<int64_t()> get_unix_time_ms,
                const std::function<void(Channel&)>& disconnect)
     : observer_(state.observer),
       log_(node, log, state.feature_level, std::move(get_unix_time_ms)),
-      context_{node, state, log_},
+      context_{node, state, log_, workers},
       monitor_(context_,
                [this](StoreId store, bool affects_settled) {
                  reconciler_.MarkStore(store, affects_settled);
@@ -136,12 +136,16 @@ void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
       !request.has_subscribe()) {
     return DispatchRequest(channel, request, std::move(responder));
   }
-  context_.session_requests.Submit([this, sender = channel.shared_from_this(), request,
-                                    responder = std::move(responder)]() mutable -> size_t {
-    if (!sender->IsOpen()) return 0;
-    DispatchRequest(*sender, request, std::move(responder));
-    return sender->GetQueuedBytes();
-  });
+  const auto encode = [this, &channel, is_subscription = request.has_subscribe(),
+                       known_epoch = request.subscribe().known_epoch()] {
+    if (!is_subscription) return;
+    servers_.EncodeSubscription(channel, known_epoch);
+    gateways_.EncodeSubscription(channel, known_epoch);
+  };
+  auto dispatch = [this, &channel, request, responder = std::move(responder)]() mutable {
+    DispatchRequest(channel, request, std::move(responder));
+  };
+  context_.session_requests.SubmitJob({channel.shared_from_this(), encode, std::move(dispatch)});
 }
 
 void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Responder responder) {
@@ -160,7 +164,7 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
     tasks_.Spawn(Respond(servers_.Register(channel.shared_from_this(), request.register_server()),
                          std::move(responder)));
   } else if (request.has_subscribe()) {
-    responder.SendStatus(servers_.Subscribe(channel, request.subscribe().known_epoch()));
+    responder.SendStatus(servers_.Subscribe(channel));
   } else if (request.has_server_heartbeat()) {
     CallResult result = HandleServerHeartbeat(channel, request.server_heartbeat());
     if (!result.ok() || !request.server_heartbeat().has_stopped())
@@ -320,7 +324,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
   if (session == nullptr) return deny_request();
   Status status;
   if (request.has_subscribe()) {
-    status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
+    status = gateways_.Subscribe(channel);
     monitor_.ForgetGatewayReports(session->instance);
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();

@@ -16,7 +16,7 @@ namespace petal {
 // to its parts, and takes disks from owners that have gone silent.
 class Leader final : private StateObserver {
  public:
-  Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
+  Leader(Node& node, ThreadPool& workers, GlobalState& state, paxos::ReplicatedLog& log,
          const MemberFeatureLevels& member_levels, std::function<int64_t()> get_unix_time_ms,
          const std::function<void(Channel&)>& disconnect);
   ~Leader() override;

@@ -12,9 +12,10 @@ namespace petal {
 namespace {
 
 constexpr int kMaxListedDiskCount = 100;
-constexpr size_t kSegmentsPerIteration = 16384;
-constexpr Duration kCountingPause = 20ms;
-constexpr Duration kBacklogCountingPause = 200ms;
+constexpr size_t kDisksPerChunk = 32;
+constexpr size_t kSegmentsPerIteration = 131072;
+constexpr Duration kCountingPause = 2ms;
+constexpr Duration kBacklogCountingPause = 20ms;
 constexpr Duration kProblemCheckInterval = 2s;
 
 const char* GetHealthName(Health health) {
@@ -278,38 +279,49 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
   return info;
 }
 
-void StatusReporter::CountAffectedDisk(const DiskState& disk,
-                                       absl::FunctionRef<double(DiskId)> get_replica_bytes,
-                                       SegmentCounts& counts) const {
-  Health disk_health = Health::kOk;
-  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+void StatusReporter::CountAffectedDisk(DiskCounts& counts) const {
+  const DiskState& disk = *counts.disk;
+  for (uint32_t index = 0; counts.is_affected && index < disk.segments.size(); ++index) {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
     ++counts.counts_by_health[static_cast<int>(health)];
-    disk_health = std::max(disk_health, health);
+    counts.health = std::max(counts.health, health);
     if (health == Health::kOk) continue;
     if (health == Health::kDegraded && CountCurrentCopies(id) < kMinCopyCount) {
-      counts.status.set_single_copy_segment_count(counts.status.single_copy_segment_count() + 1);
+      ++counts.single_copy_count;
     }
     for (const StoreId home : context_.state.GetHomes(id)) {
       const ReplicaEntry* entry = disk.segments[index].config.FindReplica(home);
       if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
-      counts.copy_bytes[home] += get_replica_bytes(id.disk);
+      counts.copy_targets.push_back(home);
     }
   }
   if (HasLostParent(context_.state, disk)) {
-    disk_health = Health::kUnavailable;
+    counts.health = Health::kUnavailable;
     counts.problems.insert({.kind = ProblemKind::kDiskUnavailable,
                             .disk = disk.record.name(),
                             .detail = "its parent is lost"});
   }
-  counts.health = std::max(counts.health, disk_health);
+  if (counts.health >= Health::kDegraded) AddDiskProblems(disk, counts.problems);
+}
+
+void StatusReporter::AddDiskCounts(DiskCounts& part,
+                                   absl::FunctionRef<double(DiskId)> get_replica_bytes,
+                                   SegmentCounts& counts) {
+  const DiskState& disk = *part.disk;
+  std::ranges::transform(counts.counts_by_health, part.counts_by_health,
+                         counts.counts_by_health.begin(), std::plus());
+  counts.status.set_single_copy_segment_count(counts.status.single_copy_segment_count() +
+                                              part.single_copy_count);
+  for (const StoreId store : part.copy_targets)
+    counts.copy_bytes[store] += get_replica_bytes(disk.record.id());
+  counts.problems.merge(part.problems);
+  counts.health = std::max(counts.health, part.health);
   // A parent has a lower identifier than its clones, so it has been counted.
-  if (disk_health < Health::kDegraded &&
+  if (part.health < Health::kDegraded &&
       !counts.at_risk_disks.contains(disk.record.parent().disk()))
     return;
   counts.at_risk_disks.insert(disk.record.id());
-  AddDiskProblems(disk, counts.problems);
   pb::ClusterStatus& status = counts.status;
   status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
   if (status.disks_at_risk_size() < kMaxListedDiskCount)
@@ -393,6 +405,13 @@ Task<> StatusReporter::CountSegments() {
   };
   SegmentCounts counts;
   pb::ClusterStatus& status = counts.status;
+  std::vector<DiskCounts> parts;
+  const auto count_parts = [&] {
+    context_.RunInParallel(parts.size(), kDisksPerChunk,
+                           [&](size_t index) { CountAffectedDisk(parts[index]); });
+    for (DiskCounts& part : std::exchange(parts, {}))
+      AddDiskCounts(part, get_replica_bytes, counts);
+  };
   size_t examined_count = 0;
   for (auto entry = disks.begin(); entry != disks.end();) {
     const DiskId id = entry->first;
@@ -400,20 +419,18 @@ Task<> StatusReporter::CountSegments() {
     status.set_disk_count(status.disk_count() + 1);
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.size_bytes());
     status.set_segment_count(status.segment_count() + disk.segments.size());
-    if (!affected_disks.contains(id) &&
-        !counts.at_risk_disks.contains(disk.record.parent().disk()) &&
-        !HasLostParent(context_.state, disk)) {
-      continue;
-    }
-    CountAffectedDisk(disk, get_replica_bytes, counts);
-    examined_count += disk.segments.size();
+    if (!affected_disks.contains(id) && !disk.record.has_parent()) continue;
+    parts.push_back({&disk, affected_disks.contains(id)});
+    if (parts.back().is_affected) examined_count += disk.segments.size();
     if (examined_count < kSegmentsPerIteration) continue;
     examined_count = 0;
+    count_parts();
     // Requests wait for the reconciler, so its backlog gets most of the time.
     const Duration pause = reconciler_.IsBacklogged() ? kBacklogCountingPause : kCountingPause;
     co_await Sleep(context_.node.loop, pause);
     entry = disks.lower_bound(id + 1);
   }
+  count_parts();
   counts_ = std::move(counts);
 }
 

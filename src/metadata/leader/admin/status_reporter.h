@@ -55,6 +55,18 @@ class StatusReporter {
     ProblemSet problems;
   };
 
+  struct DiskCounts {
+    const DiskState* disk;
+    // Otherwise it is a clone whose own segments are ok.
+    bool is_affected;
+    Health health = Health::kOk;
+    std::array<uint64_t, 4> counts_by_health = {};
+    uint64_t single_copy_count = 0;
+    // One element for each replica that a store has to copy.
+    std::vector<StoreId> copy_targets;
+    ProblemSet problems;
+  };
+
   // Counts the servers that have a current replica in use.
   uint32_t CountCurrentCopies(SegmentId id) const;
   Health GetDiskHealth(const DiskState& disk) const;
@@ -65,9 +77,9 @@ class StatusReporter {
   pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
   // Every other disk is ok. Examining all segments would block the leader of a large cluster.
   absl::flat_hash_set<DiskId> ListAffectedDisks() const;
-  // Expelled, and no longer in any write set.
-  void CountAffectedDisk(const DiskState& disk, absl::FunctionRef<double(DiskId)> get_replica_bytes,
-                         SegmentCounts& counts) const;
+  void CountAffectedDisk(DiskCounts& counts) const;
+  static void AddDiskCounts(DiskCounts& part, absl::FunctionRef<double(DiskId)> get_replica_bytes,
+                            SegmentCounts& counts);
   // `disk` is degraded or unavailable.
   void AddDiskProblems(const DiskState& disk, ProblemSet& problems) const;
   ProblemSet ListProblems() const;

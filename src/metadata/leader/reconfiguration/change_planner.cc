@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "metadata/rules/bypass_rules.h"
+#include "metadata/rules/readmission_rules.h"
 #include "metadata/rules/two_copy_rules.h"
 
 namespace petal {
@@ -90,6 +91,8 @@ Kind ChangePlanner::PlanUnsealedBypass(SegmentId id, const SegmentFacts& facts,
 
 Kind ChangePlanner::PlanSeal(SegmentId id, const SegmentFacts& facts,
                              const ReconciliationState& segment_state, ChangePlan& plan) const {
+  // An open proposal may be that of a readmission which has failed.
+  if (facts.segment.proposal == 0 && IsReadmissible(facts)) return Kind::kReadmission;
   if (NeedsOwnerProbe(facts, segment_state) &&
       !context_.state.disks.at(id.disk).ListGateways().empty()) {
     return Kind::kOwnerProbe;

@@ -10,7 +10,7 @@ namespace petal {
 
 // The next step for one segment.
 struct ChangePlan {
-  enum class Kind { kNone, kPlanned, kSealed, kOwnerProbe, kStuck };
+  enum class Kind { kNone, kPlanned, kSealed, kReadmission, kOwnerProbe, kStuck };
 
   // With kOwnerProbe, the decision needs the owner's paths to the replicas. With kStuck, the
   // segment needs a seal that the leader cannot send, but may still serve its owner.

@@ -24,13 +24,11 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       copy_limiter_(context, [this](SegmentId id) { return scheduler_.IsChanging(id); }),
       rules_(context, monitor, servers, gateways, detector, losses_, copy_limiter_, states_,
              [this] { scheduler_.ScheduleSweep(kSweepPollInterval); }),
-      scheduler_(parts_, states_, [this](SegmentId id) { ReconcileSegment(id); }) {
-  for (const auto& [disk_id, disk] : context.state.disks) {
-    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-      if (!context.state.IsSettled({disk_id, index})) {
-        scheduler_.MarkSegment({disk_id, index}, Urgency::kUrgent);
-      }
-    }
+      scheduler_(parts_, states_,
+                 [this](std::vector<SegmentId> ids) { ReconcileSegments(std::move(ids)); }) {
+  for (const SegmentId id : context.ListSegments(
+           [&](SegmentId each, const SegmentRecord&) { return !context.state.IsSettled(each); })) {
+    scheduler_.MarkSegment(id, Urgency::kUrgent);
   }
 }
 
@@ -52,63 +50,42 @@ void Reconciler::Tick() {
   scheduler_.Tick();
 }
 
-void Reconciler::ReconcileSegment(SegmentId id) {
-  if (scheduler_.IsChanging(id)) return;
-  std::optional<SegmentFacts> facts = rules_.GetFacts(id);
-  ReconciliationState empty_state;
-  const auto found_state = states_.find(id);
-  ReconciliationState& segment_state =
-      found_state == states_.end() ? empty_state : found_state->second;
-  const bool is_settled = !facts || (!segment_state.needs_check && planner_.IsSettled(id, *facts));
-  scheduler_.SetSettled(id, is_settled);
-  if (is_settled) {
-    states_.erase(id);
-  } else if (!context_.is_disk_proven(id.disk)) {
-    scheduler_.ScheduleSweep(kSweepPollInterval);
-  } else if (context_.GetTime() < segment_state.retry_time ||
-             !StartChange(id, *facts, segment_state)) {
-    segment_state.owner_paths.reset();
-  }
+void Reconciler::ReconcileSegments(std::vector<SegmentId> ids) {
+  ids = TakeDistinct(ids);
+  std::erase_if(ids, [this](SegmentId id) { return scheduler_.IsChanging(id); });
+  std::vector<SegmentChange> planned;
+  std::vector<SegmentChange> readmitted;
+  planner_.PlanSegments(
+      ids, [&](PlannedSegment& segment) { StartChange(segment, planned, readmitted); });
+  if (!planned.empty()) tasks_.Spawn(ActivateConfigs(std::move(planned)));
+  if (!readmitted.empty()) tasks_.Spawn(RunReadmissions(std::move(readmitted)));
+  scheduler_.ResumeBatches();
 }
 
-bool Reconciler::StartChange(SegmentId id, SegmentFacts& facts,
-                             ReconciliationState& segment_state) {
-  ChangePlan plan = planner_.PlanNextChange(id, facts, segment_state);
-  const auto add_candidate = [&](const RuleActions& actions) {
-    return actions.candidate_request && rules_.AddCandidate(id, *actions.candidate_request, facts);
-  };
-  while (std::ranges::any_of(plan.actions, add_candidate))
-    plan = planner_.PlanNextChange(id, facts, segment_state);
-  for (const RuleActions& actions : plan.actions) rules_.ExecuteActions(id, actions);
+void Reconciler::StartChange(PlannedSegment& segment, std::vector<SegmentChange>& planned,
+                             std::vector<SegmentChange>& readmitted) {
+  using enum ChangePlan::Kind;
+  const SegmentId id = segment.id;
+  const ChangePlan& plan = segment.plan;
+  scheduler_.SetSettled(id, segment.is_settled);
+  if (segment.is_settled) {
+    states_.erase(id);
+    return;
+  }
   if (plan.needs_sweep) scheduler_.ScheduleSweep(kSweepPollInterval);
   if (plan.retry_time) scheduler_.ScheduleRetry(id, *plan.retry_time);
-  switch (plan.kind) {
-    case ChangePlan::Kind::kNone:
-      if (!segment_state.needs_check && !NeedsSeal(facts))
-        RecordOwnerEpoch(id, facts.segment.config);
-      return false;
-    case ChangePlan::Kind::kOwnerProbe:
-      scheduler_.SpawnTask(ProbeThroughOwner(id));
-      return false;
-    case ChangePlan::Kind::kStuck:
-      RecordStuck(id);
-      return false;
-    case ChangePlan::Kind::kPlanned:
-    case ChangePlan::Kind::kSealed:
-      break;
+  if (segment.is_config_confirmed) states_[id].owner_epoch = segment.facts->segment.config.epoch;
+  if (plan.kind == kOwnerProbe) tasks_.Spawn(ProbeThroughOwner(id));
+  if (plan.kind == kStuck) RecordStuck(id);
+  const auto segment_state = states_.find(id);
+  if (plan.kind == kNone || plan.kind == kOwnerProbe || plan.kind == kStuck) {
+    if (segment_state != states_.end()) segment_state->second.owner_paths.reset();
+    return;
   }
-  segment_state.needs_check = false;
+  if (segment_state != states_.end()) segment_state->second.needs_check = false;
   scheduler_.BeginChange(id);
-  scheduler_.SpawnTask(RunChange(id, std::move(plan.config)));
-  return true;
-}
-
-void Reconciler::RecordOwnerEpoch(SegmentId id, const SegmentConfig& config) {
-  if (!config.is_covered) return;
-  const GatewaySession* owner =
-      parts_.gateways.FindSession(context_.state.disks.at(id.disk).record.owner(), id.disk);
-  if (owner != nullptr && owner->applied_epoch >= config.epoch)
-    states_[id].owner_epoch = config.epoch;
+  if (plan.kind == kSealed) return tasks_.Spawn(RunSealedChange(id));
+  (plan.kind == kPlanned ? planned : readmitted).push_back(*std::move(segment.change));
 }
 
 bool Reconciler::IsServedThroughOwner(SegmentId id) const {
@@ -148,12 +125,11 @@ void Reconciler::RecordStuck(SegmentId id) {
     return;
   }
   ++stuck_probe_count_;
-  scheduler_.SpawnTask(ProbeThroughOwner(id));
+  tasks_.Spawn(ProbeThroughOwner(id));
 }
 
 Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
-  if (probing_.Contains(id)) co_return;
-  probing_.Insert(id);
+  if (!scheduler_.BeginProbe(id)) co_return;
   const SegmentConfig config = context_.state.FindSegment(id)->config;
   std::vector<StoreId> stores;
   for (const ReplicaEntry& entry : config.replicas) {
@@ -162,7 +138,7 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   // The caller may be reconciling the segment.
   co_await Sleep(context_.node.loop, Duration::zero());
   OwnerRelay::Paths paths = co_await relay_.ProbeStores(id.disk, stores);
-  probing_.Erase(id);
+  scheduler_.EndProbe(id);
   scheduler_.ResumeBatches();
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (scheduler_.IsChanging(id) || segment == nullptr || segment->config.epoch != config.epoch ||
@@ -177,7 +153,7 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   });
   segment_state.owner_paths = std::move(paths);
   segment_state.retry_time = {};
-  ReconcileSegment(id);
+  ReconcileSegments({id});
 }
 
 void Reconciler::RecordOutcome(SegmentId id, ChangeOutcome outcome, bool is_marked_again) {
@@ -195,31 +171,59 @@ void Reconciler::RecordOutcome(SegmentId id, ChangeOutcome outcome, bool is_mark
   if (!has_changed) scheduler_.ScheduleRetry(id, segment_state.retry_time);
 }
 
-Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_config) {
-  ChangeOutcome outcome = ChangeOutcome::kFailed;
-  if (planned_config) {
-    const Epoch epoch = co_await context_.log.CommitSegmentChange(
-        id, *context_.state.FindSegment(id), &*planned_config);
-    if (epoch != 0) outcome = ChangeOutcome::kActivated;
-  } else {
-    const auto segment_state = states_.find(id);
-    const bool is_owner_silent =
-        segment_state != states_.end() && segment_state->second.owner_paths == OwnerRelay::Paths();
-    outcome = co_await sealer_.ChangeSegment(id, is_owner_silent);
-  }
+void Reconciler::FinishChange(SegmentId id, ChangeOutcome outcome,
+                              std::vector<SegmentId>& due_ids) {
   const bool is_marked_again = scheduler_.EndChange(id);
   RecordOutcome(id, outcome, is_marked_again);
   if (outcome == ChangeOutcome::kActivated && !is_marked_again && scheduler_.IsBacklogged()) {
     MarkSegment(id);
   } else {
-    ReconcileSegment(id);
+    due_ids.push_back(id);
   }
-  if (context_.state.FindSegment(id) != nullptr) {
-    for (const StoreId home : context_.state.GetHomes(id)) {
-      for (const SegmentId waiting : copy_limiter_.TakeReadySegments(home)) MarkSegment(waiting);
+  if (context_.state.FindSegment(id) == nullptr) return;
+  for (const StoreId home : context_.state.GetHomes(id)) {
+    for (const SegmentId waiting : copy_limiter_.TakeReadySegments(home)) MarkSegment(waiting);
+  }
+}
+
+Task<> Reconciler::ActivateConfigs(std::vector<SegmentChange> changes) {
+  const std::vector<bool> is_applied = co_await context_.log.CommitSegmentChanges(changes);
+  std::vector<SegmentId> due_ids;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    FinishChange(changes[index].GetId(),
+                 is_applied[index] ? ChangeOutcome::kActivated : ChangeOutcome::kFailed, due_ids);
+  }
+  ReconcileSegments(std::move(due_ids));
+}
+
+Task<> Reconciler::RunReadmissions(std::vector<SegmentChange> proposals) {
+  const std::vector<bool> is_applied = co_await context_.log.CommitSegmentChanges(proposals);
+  std::vector<SegmentId> proposed_ids;
+  for (size_t index = 0; index < proposals.size(); ++index) {
+    if (is_applied[index]) proposed_ids.push_back(proposals[index].GetId());
+  }
+  std::vector<SegmentChange> changes = co_await readmitter_.SealSegments(std::move(proposed_ids));
+  std::vector<SegmentId> due_ids;
+  auto change = changes.begin();
+  for (const SegmentChange& proposal : proposals) {
+    if (change != changes.end() && change->GetId() == proposal.GetId()) {
+      ++change;
+    } else {
+      FinishChange(proposal.GetId(), ChangeOutcome::kFailed, due_ids);
     }
   }
-  scheduler_.ResumeBatches();
+  if (!changes.empty()) tasks_.Spawn(ActivateConfigs(std::move(changes)));
+  ReconcileSegments(std::move(due_ids));
+}
+
+Task<> Reconciler::RunSealedChange(SegmentId id) {
+  const auto segment_state = states_.find(id);
+  const bool is_owner_silent =
+      segment_state != states_.end() && segment_state->second.owner_paths == OwnerRelay::Paths();
+  const ChangeOutcome outcome = co_await sealer_.ChangeSegment(id, is_owner_silent);
+  std::vector<SegmentId> due_ids;
+  FinishChange(id, outcome, due_ids);
+  ReconcileSegments(std::move(due_ids));
 }
 
 }  // namespace petal

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "metadata/leader/capacity/copy_limiter.h"
 #include "metadata/leader/reconfiguration/accepted_losses.h"
-#include "metadata/leader/reconfiguration/change_planner.h"
+#include "metadata/leader/reconfiguration/batch_planner.h"
+#include "metadata/leader/reconfiguration/readmitter.h"
 #include "metadata/leader/reconfiguration/sealer.h"
 #include "metadata/leader/reconfiguration/segment_scheduler.h"
 
@@ -54,15 +55,17 @@ class Reconciler {
   bool IsBacklogged() const { return scheduler_.IsBacklogged(); }
 
  private:
-  void ReconcileSegment(SegmentId id);
-  // Returns false if the segment is to stay as it is for now.
-  bool StartChange(SegmentId id, SegmentFacts& facts, ReconciliationState& segment_state);
-  // `config` must be in the generation of its disk.
-  void RecordOwnerEpoch(SegmentId id, const SegmentConfig& config);
+  void ReconcileSegments(std::vector<SegmentId> ids);
+  // Starts a sealed change, or adds the segment to one of the two batches.
+  void StartChange(PlannedSegment& segment, std::vector<SegmentChange>& planned,
+                   std::vector<SegmentChange>& readmitted);
   Task<> ProbeThroughOwner(SegmentId id);
   void RecordOutcome(SegmentId id, ChangeOutcome outcome, bool is_marked_again);
-  // Without `planned_config`, the change is a sealed one.
-  Task<> RunChange(SegmentId id, std::optional<SegmentConfig> planned_config);
+  // Adds `id` to `due_ids` if it is to be reconciled again at once.
+  void FinishChange(SegmentId id, ChangeOutcome outcome, std::vector<SegmentId>& due_ids);
+  Task<> ActivateConfigs(std::vector<SegmentChange> changes);
+  Task<> RunReadmissions(std::vector<SegmentChange> proposals);
+  Task<> RunSealedChange(SegmentId id);
 
   const LeaderParts parts_;
   LeaderContext& context_ = parts_.context;
@@ -71,13 +74,13 @@ class Reconciler {
   CopyLimiter copy_limiter_;
   ReconciliationStates states_;
   RuleRunner rules_;
+  BatchPlanner planner_{parts_, rules_, states_};
+  Readmitter readmitter_{parts_, rules_};
   Sealer sealer_{parts_, relay_, losses_, rules_};
-  SegmentSet probing_;
   // Since the last Tick.
   size_t stuck_probe_count_ = 0;
-  // It owns the running changes, which use the members above.
   SegmentScheduler scheduler_;
-  ChangePlanner planner_{parts_, rules_};
+  TaskScope tasks_;
 };
 
 }  // namespace petal

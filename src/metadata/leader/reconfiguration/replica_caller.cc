@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "metadata/leader/reconfiguration/seal_messages.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -68,11 +69,11 @@ Task<> ReplicaCaller::CallServer(const pb::Request& request, Duration timeout,
       if (!has_answer) parts_.detector.Suspect(address);
     }
   }
-  if (!*result) *result = absl::UnavailableError("the store is unreachable");
+  const pb::Response response = *result && (*result)->ok() ? std::move(***result) : pb::Response();
   for (int index = 0; index < std::ssize(calls); ++index) {
     const ReplicaCall& call = calls[index];
     call.on_done(DecodeReport(
-        **result, index,
+        context_, response, index,
         {.store = call.store, .incarnation = call.incarnation, .deferred_merge_source = source}));
   }
 }
@@ -84,25 +85,7 @@ Task<> ReplicaCaller::CallRelayedStore(DiskId disk, StoreId store, pb::Request r
                              .incarnation = state == nullptr ? 0 : state->record.incarnation(),
                              .deferred_merge_source = request.catch_up().source_store()};
   const CallResult result = co_await relay_.CallStore(disk, store, std::move(request), timeout);
-  on_done(DecodeReport(result, 0, report));
-}
-
-OptionalReport ReplicaCaller::DecodeReport(const CallResult& result, int index,
-                                           ReplicaReport report) const {
-  if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
-  const pb::SealReports::Report& message = result->seal_reports().reports(index);
-  if (!message.has_progress()) return std::nullopt;
-  const Duration read_lease = context_.GetMaxReadLease();
-  const Duration lease_age(std::min<uint64_t>(message.lease_age_ns(), read_lease.count()));
-  report.progress = Decode(message.progress());
-  report.highest_watermark = Decode(message.highest_watermark());
-  report.lease_end = context_.GetTime() + read_lease - lease_age;
-  if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
-  report.is_source_damaged = message.is_source_damaged();
-  report.damaged_version = Decode(message.damaged_version());
-  report.has_salvaged = message.has_salvaged();
-  report.salvage_failure = message.salvage_failure();
-  return report;
+  on_done(result.ok() ? DecodeReport(context_, *result, 0, report) : std::nullopt);
 }
 
 }  // namespace petal

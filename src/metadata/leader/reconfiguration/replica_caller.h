@@ -44,8 +44,6 @@ class ReplicaCaller {
   Task<> CallServer(const pb::Request& request, Duration timeout, std::vector<ReplicaCall> calls);
   Task<> CallRelayedStore(DiskId disk, StoreId store, pb::Request request, Duration timeout,
                           ReportCallback on_done);
-  // Completes `report`, which names the store, its incarnation and the source of a catch-up.
-  OptionalReport DecodeReport(const CallResult& result, int index, ReplicaReport report) const;
 
   const LeaderParts parts_;
   LeaderContext& context_ = parts_.context;

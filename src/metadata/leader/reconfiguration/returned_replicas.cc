@@ -38,11 +38,12 @@ const ReplicaEntry& GetEntry(const GlobalState& state, SegmentId id, StoreId sto
 
 ReturnedReplicas::ReturnedReplicas(LeaderContext& context, const StoreMonitor& monitor)
     : context_(context), monitor_(monitor) {
-  for (const auto& [id, disk] : context.state.disks) {
-    for (const SegmentRecord& segment : disk.segments) {
-      for (const ReplicaEntry& entry : segment.config.replicas) {
-        if (entry.IsReturned()) stores_.insert(entry.store);
-      }
+  const auto has_returned_replica = [](SegmentId, const SegmentRecord& segment) {
+    return std::ranges::any_of(segment.config.replicas, &ReplicaEntry::IsReturned);
+  };
+  for (const SegmentId id : context.ListSegments(has_returned_replica)) {
+    for (const ReplicaEntry& entry : context.state.FindSegment(id)->config.replicas) {
+      if (entry.IsReturned()) stores_.insert(entry.store);
     }
   }
   if (!stores_.empty()) tasks_.Spawn(ReleaseNeededSpace());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "metadata/leader/reconfiguration/seal_messages.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -14,34 +15,6 @@ namespace {
 constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kOwnerTimeout = 500ms;
-
-// Names a config that the receiver has been sent in a map update.
-void EncodeViewReference(SegmentId id, const SegmentConfig& config, pb::SegmentView& view) {
-  EncodeInto(id, *view.mutable_id());
-  view.mutable_config()->set_epoch(config.epoch);
-  view.mutable_config()->set_generation(config.generation);
-}
-
-void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal) {
-  EncodeViewReference(id, facts.segment.config, *seal.mutable_view());
-  seal.set_epoch(facts.segment.proposal);
-  seal.set_keeps_generation(!facts.ChangesGeneration());
-  const auto has_restarted = [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && facts.GetStore(entry.store).incarnation != entry.incarnation;
-  };
-  // Any other change is a failover under an owner that sends its last writes again.
-  if (facts.ChangesGeneration() || facts.is_owner_absent ||
-      std::ranges::any_of(facts.segment.config.replicas, has_restarted)) {
-    EncodeInto(facts.segment.GetWatermark(), *seal.mutable_verify_above());
-  }
-}
-
-std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
-  if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
-  const pb::SealReports::Report& report = result->seal_reports().reports(index);
-  if (!report.has_highest_watermark()) return std::nullopt;
-  return Decode(report.highest_watermark());
-}
 
 // Returns the groups in the order of their first elements.
 template <typename Call, typename KeyGetter>
@@ -118,11 +91,11 @@ void SealStage::CallOwner(GatewaySession& session, std::vector<OwnerCall> calls)
     EncodeSeal(call.attempt->id, call.attempt->facts,
                *request->mutable_seal_owned_segments()->add_segments());
   }
-  session.channel->Call(*request, kOwnerTimeout,
-                        [calls = std::move(calls)](const CallResult& result) {
-                          for (int index = 0; index < std::ssize(calls); ++index)
-                            calls[index].on_done(DecodeWatermark(result, index));
-                        });
+  session.channel->Call(
+      *request, kOwnerTimeout, [calls = std::move(calls)](const CallResult& result) {
+        for (int index = 0; index < std::ssize(calls); ++index)
+          calls[index].on_done(result.ok() ? DecodeWatermark(*result, index) : std::nullopt);
+      });
 }
 
 Task<> SealStage::SealOwner(SealAttempt& attempt) {

@@ -8,10 +8,12 @@ namespace {
 constexpr size_t kMaxChangeCount = 4096;
 // Further changes, of segments that their owners report as stuck.
 constexpr size_t kMaxStuckChangeCount = 1024;
-// Reconciled per loop iteration. A change costs the leader tens of microseconds in all.
-constexpr size_t kBatchSize = 256;
+// Reconciled per loop iteration: one segment for each server, so that no node gets many views at
+// once.
+constexpr size_t kMinBatchSize = 256;
+constexpr size_t kMaxBatchSize = 1024;
 // While nodes wait to register, most changes would only wait for them.
-constexpr size_t kSmallBatchSize = 32;
+constexpr size_t kRegistrationBatchDivisor = 8;
 // Marking a segment is this many times cheaper than changing it.
 constexpr size_t kMarksPerChange = 16;
 constexpr uint32_t kMaxGroupedDiskCount = 61;
@@ -23,6 +25,10 @@ constexpr Duration kServerUpdateDelay = 1500ms;
 constexpr Duration kMaxPacingSilence = 250ms;
 constexpr Duration kSweepInterval = 2s;
 constexpr Duration kJoinSweepDelay = 20ms;
+
+void TakeSegments(SegmentQueue& queue, size_t max_size, std::vector<SegmentId>& batch) {
+  while (batch.size() < max_size && !queue.IsEmpty()) batch.push_back(queue.TakeNext());
+}
 
 }  // namespace
 
@@ -96,8 +102,10 @@ void SegmentScheduler::ScheduleSweep(Duration delay) {
 void SegmentScheduler::Tick() {
   const Time now = context_.GetTime();
   for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
-    const SegmentId id = retries_.begin()->second;
-    if (!changing_.Contains(id)) MarkSegment(id, Urgency::kUrgent);
+    const SegmentSet& due = retries_.begin()->second;
+    for (auto id = due.FindFrom({}); id; id = due.FindAfter(*id)) {
+      if (!changing_.Contains(*id)) MarkSegment(*id, Urgency::kUrgent);
+    }
   }
   if (now < sweep_time_ || sweep_cursor_) return;
   sweep_time_ = now + kSweepInterval;
@@ -109,22 +117,29 @@ void SegmentScheduler::ScheduleBatch(Duration delay) {
   batch_timer_.StartIfIdle(delay, [this] { ReconcileBatch(); });
 }
 
+size_t SegmentScheduler::GetBatchSize() const {
+  return std::clamp(context_.state.servers.size(), kMinBatchSize, kMaxBatchSize);
+}
+
 // Changes that start one by one, as others end, would share no messages.
 bool SegmentScheduler::HasRoomForBatch() const {
-  return changes_.GetTaskCount() + kBatchSize <= kMaxChangeCount;
+  return active_count_ + GetBatchSize() <= kMaxChangeCount;
 }
 
 void SegmentScheduler::ReconcileBatch() {
-  const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
+  const size_t batch_size =
+      GetBatchSize() / (context_.session_requests.IsEmpty() ? 1 : kRegistrationBatchDivisor);
   ExpandMarkedStores(kMarksPerChange * batch_size);
   // Changes that wait for a lease or a merge must not block a segment that has requests.
-  const bool has_room_for_stuck = changes_.GetTaskCount() < kMaxChangeCount + kMaxStuckChangeCount;
-  size_t count = has_room_for_stuck ? ReconcileMarked(stuck_, batch_size / 2) : 0;
+  const bool has_room_for_stuck = active_count_ < kMaxChangeCount + kMaxStuckChangeCount;
+  std::vector<SegmentId> batch;
+  if (has_room_for_stuck) TakeSegments(stuck_, batch_size / 2, batch);
   if (HasRoomForBatch() && !context_.pacer.HasLaggingNode(context_.GetTime() - kMaxPacingSilence)) {
-    count += ReconcileMarked(urgent_, batch_size - kMinDeferrableCount - count);
-    count += ReconcileMarked(deferrable_, batch_size - count);
-    ContinueSweep(batch_size - count);
+    TakeSegments(urgent_, batch_size - kMinDeferrableCount, batch);
+    TakeSegments(deferrable_, batch_size, batch);
+    ContinueSweep(batch_size, batch);
   }
+  reconcile_segments_(std::move(batch));
   is_backlogged_ =
       !store_queue_.empty() || !stuck_.IsEmpty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
   // An owner hands each view to the servers that it needs, and a seal sends the view first.
@@ -138,19 +153,10 @@ void SegmentScheduler::ReconcileBatch() {
   }
 }
 
-size_t SegmentScheduler::ReconcileMarked(SegmentQueue& queue, size_t max_count) {
-  size_t count = 0;
-  for (; count < max_count && !queue.IsEmpty(); ++count) {
-    reconcile_segment_(queue.TakeNext());
-  }
-  return count;
-}
-
-void SegmentScheduler::ContinueSweep(size_t max_count) {
-  for (; sweep_cursor_ && max_count > 0; --max_count) {
+void SegmentScheduler::ContinueSweep(size_t max_size, std::vector<SegmentId>& batch) {
+  while (sweep_cursor_ && batch.size() < max_size) {
     sweep_cursor_ = unsettled_.FindAfter(*sweep_cursor_);
-    if (!sweep_cursor_) return;
-    reconcile_segment_(*sweep_cursor_);
+    if (sweep_cursor_) batch.push_back(*sweep_cursor_);
   }
 }
 
@@ -161,7 +167,25 @@ bool SegmentScheduler::PrioritizeSegment(SegmentId id) {
   return true;
 }
 
+bool SegmentScheduler::BeginProbe(SegmentId id) {
+  if (probing_.Contains(id)) return false;
+  probing_.Insert(id);
+  ++active_count_;
+  return true;
+}
+
+void SegmentScheduler::EndProbe(SegmentId id) {
+  probing_.Erase(id);
+  --active_count_;
+}
+
+void SegmentScheduler::BeginChange(SegmentId id) {
+  changing_.Insert(id);
+  ++active_count_;
+}
+
 bool SegmentScheduler::EndChange(SegmentId id) {
+  --active_count_;
   const bool is_marked_again = marked_again_.Contains(id);
   changing_.Erase(id);
   marked_again_.Erase(id);

@@ -4,9 +4,10 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
+#include <vector>
 
 #include "metadata/leader/reconfiguration/leader_parts.h"
 #include "metadata/leader/reconfiguration/reconciliation_state.h"
@@ -24,16 +25,19 @@ enum class Urgency { kFailover, kUrgent, kDeferrable };
 // batches, the most urgent first, while the number of changes under way is below its limit.
 class SegmentScheduler {
  public:
+  // A batch may list a segment twice.
+  using BatchCallback = std::function<void(std::vector<SegmentId>)>;
+
   SegmentScheduler(const LeaderParts& parts, ReconciliationStates& states,
-                   std::function<void(SegmentId)> reconcile_segment)
-      : parts_(parts), states_(states), reconcile_segment_(std::move(reconcile_segment)) {}
+                   BatchCallback reconcile_segments)
+      : parts_(parts), states_(states), reconcile_segments_(std::move(reconcile_segments)) {}
 
   void MarkSegment(SegmentId id, Urgency urgency);
   void MarkDisk(DiskId disk);
   void MarkStore(StoreId store, bool includes_settled);
   // Moves an urgent segment before the others. Returns false if it is not marked as urgent.
   bool PrioritizeSegment(SegmentId id);
-  void ScheduleRetry(SegmentId id, Time time) { retries_.emplace(time, id); }
+  void ScheduleRetry(SegmentId id, Time time) { retries_[time].Insert(id); }
   // A sweep reconciles all unsettled segments, for the changes that mark no segment.
   void ScheduleSweep(Duration delay);
   // Starts the retries and the sweep that are due.
@@ -41,11 +45,13 @@ class SegmentScheduler {
 
   // A segment is not reconciled between these two calls. EndChange returns whether it was marked
   // as urgent in between.
-  void BeginChange(SegmentId id) { changing_.Insert(id); }
+  void BeginChange(SegmentId id);
   bool EndChange(SegmentId id);
   bool IsChanging(SegmentId id) const { return changing_.Contains(id); }
-  // `task` counts against the limit of changes, and must call ResumeBatches at its end.
-  void SpawnTask(Task<> task) { changes_.Spawn(std::move(task)); }
+  // A probe counts against the limit of changes. Returns false if the segment has one already.
+  bool BeginProbe(SegmentId id);
+  void EndProbe(SegmentId id);
+  // Must follow the end of a change or a probe.
   void ResumeBatches();
 
   void SetSettled(SegmentId id, bool is_settled) {
@@ -60,16 +66,16 @@ class SegmentScheduler {
   // Marks about `max_count` segments of the marked stores.
   void ExpandMarkedStores(size_t max_count);
   void ScheduleBatch(Duration delay);
+  size_t GetBatchSize() const;
   bool HasRoomForBatch() const;
   void ReconcileBatch();
-  // Returns how many segments it reconciled.
-  size_t ReconcileMarked(SegmentQueue& queue, size_t max_count);
-  void ContinueSweep(size_t max_count);
+  // Adds the next unsettled segments to `batch`, until it has `max_size`.
+  void ContinueSweep(size_t max_size, std::vector<SegmentId>& batch);
 
   const LeaderParts parts_;
   LeaderContext& context_ = parts_.context;
   ReconciliationStates& states_;
-  std::function<void(SegmentId)> reconcile_segment_;
+  BatchCallback reconcile_segments_;
   // The marked stores in order, and for each whether its settled segments are to be marked too.
   std::deque<StoreId> store_queue_;
   absl::flat_hash_map<StoreId, bool> marked_stores_;
@@ -80,15 +86,17 @@ class SegmentScheduler {
   bool is_backlogged_ = false;
   SegmentSet unsettled_;
   SegmentSet changing_;
+  SegmentSet probing_;
+  // The size of those two sets together.
+  size_t active_count_ = 0;
   // Those of changing_ that were marked as urgent meanwhile.
   SegmentSet marked_again_;
   // By the time of their next reconciliation.
-  std::set<std::pair<Time, SegmentId>> retries_;
+  std::map<Time, SegmentSet> retries_;
   Time sweep_time_;
   // Set while a sweep is under way.
   std::optional<SegmentId> sweep_cursor_;
   Timer batch_timer_{context_.node.loop};
-  TaskScope changes_;
 };
 
 }  // namespace petal

@@ -6,7 +6,7 @@
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/membership/duplicate_guard.h"
 #include "metadata/leader/reconfiguration/read_lease_record.h"
-#include "metadata/leader/reconfiguration/write_bounds.h"
+#include "metadata/leader/sessions/gateway_views.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -18,90 +18,6 @@ constexpr Duration kGatewayTimeout = 24h;
 constexpr Duration kReplacementPingTimeout = 3s;
 // Longer than the interval at which a refused gateway registers again.
 constexpr Duration kContradictionTimeout = 10s;
-
-// All that a gateway thread needs to read the disk for its clones.
-pb::DiskView DescribeAncestor(const DiskState& disk) {
-  pb::DiskView view;
-  view.set_id(disk.record.id());
-  view.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
-  if (disk.record.has_parent()) *view.mutable_parent() = disk.record.parent();
-  return view;
-}
-
-pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
-  const pb::DiskRecord& record = disk.record;
-  pb::DiskView view = DescribeAncestor(disk);
-  const auto add_export = [&](const auto& source, const std::string& name, Layer layer) {
-    if (std::count(source.attachments().begin(), source.attachments().end(), gateway) == 0) return;
-    pb::DiskView::Export& description = *view.add_exports();
-    description.set_name(name);
-    description.set_size_bytes(source.size_bytes());
-    description.set_snapshot_layer(layer);
-    *description.mutable_attachment() = GetAttachment(source.attachment_records(), gateway);
-  };
-  add_export(record, record.name(), 0);
-  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
-    add_export(snapshot, record.name() + "@" + snapshot.name(), snapshot.layer());
-  }
-  if (record.flatten().is_running()) view.set_flatten_block(record.flatten().next_block());
-  view.set_generation(record.generation());
-  view.set_owner_instance(record.owner_instance());
-  view.set_tenure_start(record.tenure_start());
-  view.set_head_layer(record.head_layer());
-  view.set_has_pending_snapshot(disk.HasPendingSnapshot());
-  view.set_group_cut_phase(disk.GetGroupCutPhase());
-  view.set_release_requested(record.release_requested());
-  if (record.has_limits()) *view.mutable_limits() = record.limits();
-  view.set_is_shared(record.attachments_size() > 1);
-  return view;
-}
-
-void AddEarlierSnapshots(const DiskState& disk, pb::DiskView& view) {
-  if (view.exports().empty()) return;
-  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
-    if (snapshot.layer() > view.exports().rbegin()->snapshot_layer()) return;
-    pb::DiskView::Snapshot& entry = *view.add_earlier_snapshots();
-    entry.set_name(snapshot.name());
-    entry.set_layer(snapshot.layer());
-    entry.set_size_bytes(snapshot.size_bytes());
-  }
-}
-
-std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
-  pb::Request request;
-  context.view_signer.SetKey(context.state.view_key);
-  *request.mutable_relayed_request() = context.view_signer.SignRequest(grant);
-  return request.SerializeAsString();
-}
-
-// A server that is cut from the leader learns of new snapshot attachments only from the gateway.
-void AddSnapshotGrant(LeaderContext& context, const DiskState& state, const std::string& gateway,
-                      pb::DiskView& view) {
-  pb::RelayedRequest relayed;
-  pb::MapUpdate& grant = *relayed.mutable_request()->mutable_map_update();
-  grant.set_epoch(context.state.epoch);
-  pb::DiskLayers& disk = *grant.add_layers();
-  disk.set_disk(view.id());
-  for (const pb::SnapshotRecord& snapshot : state.record.snapshots()) {
-    if (std::ranges::count(snapshot.attachments(), gateway) == 0 &&
-        !std::ranges::binary_search(snapshot.clone_gateways(), gateway)) {
-      continue;
-    }
-    pb::SnapshotReader& reader = *disk.add_snapshot_readers();
-    reader.set_gateway(gateway);
-    reader.set_layer(snapshot.layer());
-  }
-  if (!disk.snapshot_readers().empty()) view.set_snapshot_grant(SignGrant(context, relayed));
-}
-
-// The owner may learn of a resize or a snapshot before a storage server does.
-void AddWriteGrant(LeaderContext& context, const DiskState& disk, pb::DiskView& view) {
-  pb::RelayedRequest relayed;
-  pb::DiskLayers& layers = *relayed.mutable_request()->mutable_map_update()->add_layers();
-  layers.set_disk(view.id());
-  AddWriteBounds(disk, layers);
-  view.set_write_grant(SignGrant(context, relayed));
-}
 
 }  // namespace
 
@@ -191,11 +107,15 @@ void GatewaySessions::CloseSessions(const std::string& gateway, uint64_t kept_in
   }
 }
 
-Status GatewaySessions::Subscribe(Channel& channel, Epoch known_epoch) {
+void GatewaySessions::EncodeSubscription(const Channel& channel, Epoch known_epoch) {
+  if (GatewaySession* session = FindSession(channel)) EncodeChanges(*session, known_epoch);
+}
+
+Status GatewaySessions::Subscribe(Channel& channel) {
   GatewaySession* session = FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
   session->is_subscribed = true;
-  SendUpdate(*session, known_epoch);
+  SendUpdate(*session);
   return absl::OkStatus();
 }
 
@@ -203,6 +123,7 @@ void GatewaySessions::Close(const GatewaySession& session) {
   const std::shared_ptr<Channel> channel = session.channel;
   close_times_[session.name] = channel->GetLastReceiveTime();
   channel_sessions_.erase(channel.get());
+  RemoveFromIndex(session);
   sessions_.erase(Key(session.name, session.shard_index));
   disconnect_(*channel);
 }
@@ -292,11 +213,12 @@ absl::InlinedVector<GatewaySession*, 4> GatewaySessions::MarkChanged(const std::
   return sessions;
 }
 
-absl::btree_set<DiskId> GatewaySessions::ListDisks(const GatewaySession& session) {
+absl::btree_set<DiskId> GatewaySessions::ListDisks(const GatewaySession& session) const {
   const GlobalState& state = context_.state;
   absl::btree_set<DiskId> ids;
-  if (FindSession(session.name, session.shard_index) != &session) return ids;
-  const uint32_t shard_count = state.gateways.at(session.name).shard_count();
+  const auto gateway = state.gateways.find(session.name);
+  if (gateway == state.gateways.end() || gateway->second.instance() != session.instance) return ids;
+  const uint32_t shard_count = gateway->second.shard_count();
   for (const DiskId id : state.GetGatewayDisks(session.name)) {
     if (id % shard_count != session.shard_index) continue;
     const DiskState* disk = state.FindDisk(id);
@@ -311,13 +233,18 @@ void GatewaySessions::UpdateAllSessions() {
 
 void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
   if (!session.is_subscribed) return;
-  context_.urgent_updates.SubmitUpdate(session.channel, [this, &session] { SendUpdate(session); });
+  context_.urgent_updates.SubmitUpdate(
+      session.channel, [this, &session] { EncodeChanges(session); },
+      [this, &session] { SendUpdate(session); });
 }
 
 void GatewaySessions::OnSegmentActivated(SegmentId id) {
-  for (const std::string& gateway : context_.state.disks.at(id.disk).ListGateways()) {
-    for (GatewaySession* session : MarkChanged(gateway, id.disk))
-      session->changed_segments.insert(id);
+  // A session that has yet to learn of the disk gets all its segments.
+  const auto sessions = disk_sessions_.find(id.disk);
+  if (sessions == disk_sessions_.end()) return;
+  for (GatewaySession* session : sessions->second) {
+    if (session->changed_segments.empty()) ScheduleUpdate(*session);
+    session->changed_segments.push_back(id);
   }
 }
 
@@ -335,8 +262,22 @@ void GatewaySessions::OnDiskChanged(const DiskState& disk,
   }
 }
 
-void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
+void GatewaySessions::RemoveFromIndex(const GatewaySession& session) {
+  for (const DiskId id : session.indexed_disks) {
+    auto& sessions = disk_sessions_.at(id);
+    sessions.erase(std::ranges::find(sessions, &session));
+    if (sessions.empty()) disk_sessions_.erase(id);
+  }
+}
+
+void GatewaySessions::SendUpdate(GatewaySession& session) {
   const GlobalState& state = context_.state;
+  EncodeChanges(session);
+  if (session.indexed_disks != session.known_disks) {
+    RemoveFromIndex(session);
+    session.indexed_disks = session.known_disks;
+    for (const DiskId id : session.indexed_disks) disk_sessions_[id].push_back(&session);
+  }
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
@@ -346,33 +287,37 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   session.sent_epoch = state.epoch;
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
+  context_.SendUpdate(session.channel, *request, *std::exchange(session.encoded_changes, {}));
+}
+
+void GatewaySessions::EncodeChanges(GatewaySession& session, Epoch known_epoch) const {
+  if (session.encoded_changes) return;
+  const GlobalState& state = context_.state;
+  ArenaMessage<pb::Request> request;
+  pb::MapUpdate& update = *request->mutable_map_update();
   const absl::btree_set<DiskId> old_disks = std::exchange(session.known_disks, ListDisks(session));
   for (const DiskId id : session.known_disks) {
     update.add_disk_ids(id);
     const bool is_new = !old_disks.contains(id);
     if (!is_new && !session.changed_disks.contains(id)) continue;
     const DiskState& disk = state.disks.at(id);
-    const bool is_in_shard = FindSession(session.name, id) == &session;
-    pb::DiskView& view = *update.add_disks() =
-        is_in_shard ? DescribeDisk(disk, session.name) : DescribeAncestor(disk);
-    if (state.feature_level >= kFeatureLevelV06) AddEarlierSnapshots(disk, view);
-    AddSnapshotGrant(context_, disk, session.name, view);
-    if (is_in_shard) AddWriteGrant(context_, disk, view);
+    const bool is_in_shard =
+        id % state.gateways.at(session.name).shard_count() == session.shard_index;
+    *update.add_disks() = BuildDiskView(state, disk, session.name, is_in_shard);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
       // A changed record may be a new attachment. That of a clone need not change its ancestors.
       if (is_in_shard &&
           std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch)
         continue;
-      session.changed_segments.insert({id, index});
+      session.changed_segments.push_back({id, index});
     }
   }
-  for (const SegmentId id : std::exchange(session.changed_segments, {})) {
+  for (const SegmentId id : TakeDistinct(session.changed_segments)) {
     if (!session.known_disks.contains(id.disk)) continue;
-    context_.EncodeSignedView(state.BuildView(id), *update.add_segments());
+    EncodeSignedView(state, id, *update.add_segments());
   }
   session.changed_disks.clear();
-  context_.pacer.RecordSent(session.channel, state.epoch, update.segments_size());
-  session.channel->Notify(*request);
+  session.encoded_changes = {request->SerializeAsString(), update.segments_size()};
 }
 
 }  // namespace petal

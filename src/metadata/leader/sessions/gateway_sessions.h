@@ -28,7 +28,11 @@ struct GatewaySession {
   Epoch applied_epoch = 0;
   absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
-  absl::btree_set<SegmentId> changed_segments;
+  // With duplicates.
+  std::vector<SegmentId> changed_segments;
+  std::optional<EncodedChanges> encoded_changes;
+  // Its entries in GatewaySessions::disk_sessions_.
+  absl::btree_set<DiskId> indexed_disks;
   size_t sent_revocation_count = 0;
 };
 
@@ -42,7 +46,9 @@ class GatewaySessions {
   ~GatewaySessions();
 
   Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
-  Status Subscribe(Channel& channel, Epoch known_epoch);
+  // The two steps of a WorkQueue::Job.
+  void EncodeSubscription(const Channel& channel, Epoch known_epoch);
+  Status Subscribe(Channel& channel);
   void Close(const GatewaySession& session);
 
   // These return null if there is no such session.
@@ -75,7 +81,7 @@ class GatewaySessions {
   // Schedules an update of the gateway's sessions that may need `disk`, and returns them.
   absl::InlinedVector<GatewaySession*, 4> MarkChanged(const std::string& gateway, DiskId disk);
   // The disks of the session's shard, and their ancestors.
-  absl::btree_set<DiskId> ListDisks(const GatewaySession& session);
+  absl::btree_set<DiskId> ListDisks(const GatewaySession& session) const;
   // Records the instance of `request`, but only if its process still runs after the latest other
   // instance has registered. A delayed registration would otherwise lock out its successor.
   Task<Status> CommitInstance(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
@@ -84,13 +90,17 @@ class GatewaySessions {
   void CloseSessions(const std::string& gateway, uint64_t kept_instance);
   void ScheduleUpdate(GatewaySession& session);
   // The gateway has the segment views of the disks that it had at `known_epoch`, as of then.
-  void SendUpdate(GatewaySession& session, Epoch known_epoch = 0);
+  void EncodeChanges(GatewaySession& session, Epoch known_epoch = 0) const;
+  void SendUpdate(GatewaySession& session);
+  void RemoveFromIndex(const GatewaySession& session);
 
   LeaderContext& context_;
   std::function<void(Channel&)> disconnect_;
   const Time start_time_;
   IndexedMap<Key, GatewaySession> sessions_;
   absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
+  // The sessions whose last update has listed each disk.
+  absl::flat_hash_map<DiskId, absl::InlinedVector<GatewaySession*, 1>> disk_sessions_;
   std::map<std::string, Time> close_times_;
   std::map<std::string, Time> contradiction_times_;
   // By gateway name, the instance whose registration command is under way.

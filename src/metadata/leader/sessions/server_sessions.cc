@@ -24,13 +24,6 @@ constexpr Duration kAddressCheckTimeout = 1s;
 // Longer than the interval at which a refused server registers again.
 constexpr Duration kEmptyStateHaltTime = 10s;
 
-template <typename Id>
-std::vector<Id> TakeDistinct(std::vector<Id>& ids) {
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
-  return std::exchange(ids, {});
-}
-
 void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
   const pb::DiskRecord& disk = state.record;
   // Concatenated messages are parsed as one.
@@ -128,7 +121,11 @@ void ServerSessions::OnStoreChanged(StoreId store) {
     stores.erase(store);
     if (stores.empty()) endpoints_.erase(old_address.mapped());
   }
+  const bool was_replaced = replaced_stores_.erase(store) != 0;
+  is_directory_outdated_ |=
+      was_replaced || state == nullptr || std::cmp_greater(store, directory_.servers_size());
   if (state == nullptr) return;
+  if (state->record.is_replaced()) replaced_stores_.insert(store);
   store_addresses_[store] = state->record.address();
   endpoints_[state->record.address()].insert(store);
 }
@@ -298,9 +295,9 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   co_return response;
 }
 
-Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
+void ServerSessions::EncodeSubscription(const Channel& channel, Epoch known_epoch) {
   ServerSession* session = FindSession(channel);
-  if (session == nullptr) return absl::UnavailableError("not registered");
+  if (session == nullptr) return;
   const GlobalState& state = context_.state;
   const bool is_complete =
       known_epoch == 0 ||
@@ -320,9 +317,15 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
       if (is_new || disk.record.epoch() > known_epoch) session->changed_disks.push_back(id.disk);
     }
   }
-  session->is_subscribed = true;
   session->sent_epoch = known_epoch;
-  SendUpdate(*session, is_complete);
+  EncodeChanges(*session, is_complete);
+}
+
+Status ServerSessions::Subscribe(Channel& channel) {
+  ServerSession* session = FindSession(channel);
+  if (session == nullptr) return absl::UnavailableError("not registered");
+  session->is_subscribed = true;
+  SendUpdate(*session);
   return absl::OkStatus();
 }
 
@@ -397,6 +400,7 @@ void ServerSessions::UpdateAllSessions() {
 const pb::StoreDirectory& ServerSessions::GetStoreDirectory() {
   const GlobalState& state = context_.state;
   if (std::exchange(directory_check_epoch_, state.epoch) == state.epoch) return directory_;
+  if (!std::exchange(is_directory_outdated_, false) && replaced_stores_.empty()) return directory_;
   std::vector<ServerId> servers(state.last_store_id);
   for (const auto& [id, store] : state.stores) {
     if (!store.record.is_replaced() || state.HoldsData(id)) servers[id - 1] = store.record.server();
@@ -412,11 +416,13 @@ void ServerSessions::ScheduleUpdate(ServerSession& session) {
   if (!session.is_subscribed) return;
   const bool may_wait = session.changed_segments.size() < kMaxDeferredViewCount;
   (may_wait ? context_.deferrable_updates : context_.urgent_updates)
-      .SubmitUpdate(session.channel,
-                    [this, &session] { SendUpdate(session, /*is_complete=*/false); });
+      .SubmitUpdate(
+          session.channel, [this, &session] { EncodeChanges(session); },
+          [this, &session] { SendUpdate(session); });
 }
 
-void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
+void ServerSessions::SendUpdate(ServerSession& session) {
+  EncodeChanges(session);
   const GlobalState& state = context_.state;
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
@@ -435,11 +441,19 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
     session.sent_directory_epoch = directory_.epoch();
   }
   update.set_installation_id(state.installation_id);
-  update.set_is_complete(is_complete);
   update.set_view_key(state.view_key);
   update.set_last_store_id(state.last_store_id);
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
+  context_.SendUpdate(session.channel, *request, *std::exchange(session.encoded_changes, {}));
+}
+
+void ServerSessions::EncodeChanges(ServerSession& session, bool is_complete) const {
+  if (session.encoded_changes) return;
+  const GlobalState& state = context_.state;
+  ArenaMessage<pb::Request> request;
+  pb::MapUpdate& update = *request->mutable_map_update();
+  update.set_is_complete(is_complete);
   for (const SegmentId id : TakeDistinct(session.changed_segments)) {
     if (state.disks.contains(id.disk)) EncodeInto(state.BuildView(id), *update.add_segments());
   }
@@ -462,8 +476,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
       update.add_deleted_disks(id);
     }
   }
-  context_.pacer.RecordSent(session.channel, state.epoch, update.segments_size());
-  session.channel->Notify(*request);
+  session.encoded_changes = {request->SerializeAsString(), update.segments_size()};
 }
 
 }  // namespace petal

@@ -31,6 +31,7 @@ struct ServerSession {
   // With duplicates.
   std::vector<SegmentId> changed_segments;
   std::vector<DiskId> changed_disks;
+  std::optional<EncodedChanges> encoded_changes;
   size_t sent_revocation_count = 0;
   // The labels of its working devices that were removed from the cluster.
   std::vector<std::string> removed_labels;
@@ -47,7 +48,9 @@ class ServerSessions {
   ~ServerSessions();
 
   Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterServer request);
-  Status Subscribe(Channel& channel, Epoch known_epoch);
+  // The two steps of a WorkQueue::Job.
+  void EncodeSubscription(const Channel& channel, Epoch known_epoch);
+  Status Subscribe(Channel& channel);
   // Does nothing if `address` has no session.
   void Close(const std::string& address);
 
@@ -73,7 +76,7 @@ class ServerSessions {
   void UpdateAllSessions();
   // Sends the waiting changes now, unless the session has been sent all up to `epoch`.
   void FlushUpdate(ServerSession& session, Epoch epoch) {
-    if (session.sent_epoch < epoch) SendUpdate(session, /*is_complete=*/false);
+    if (session.sent_epoch < epoch) SendUpdate(session);
   }
 
  private:
@@ -88,7 +91,8 @@ class ServerSessions {
   // Its epoch advances only if its content changes.
   const pb::StoreDirectory& GetStoreDirectory();
   void ScheduleUpdate(ServerSession& session);
-  void SendUpdate(ServerSession& session, bool is_complete);
+  void EncodeChanges(ServerSession& session, bool is_complete = false) const;
+  void SendUpdate(ServerSession& session);
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
@@ -100,6 +104,9 @@ class ServerSessions {
   IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
   pb::StoreDirectory directory_;
+  // Any command may change their entries in the directory.
+  std::set<StoreId> replaced_stores_;
+  bool is_directory_outdated_ = true;
   Epoch directory_check_epoch_ = 0;
   // Ends the halt of HaltWhileEmpty.
   Timer resume_timer_{context_.node.loop};
