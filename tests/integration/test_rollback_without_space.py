@@ -1,10 +1,12 @@
-"""A clone's rollback runs out of space between two of its trims."""
+"""A rollback must not stop between two of its trims, whose undo would need space."""
 
 import itertools
+import subprocess
 
 import nbd
 
-from local_cluster import MIB, LocalCluster, wait_until
+from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, LocalCluster, wait_until
+from metrics import sum_metric
 from nbd_io import BLOCK_SIZE, STRIPE_SIZE, connect_nbd, has_pattern, send_write, write_pattern
 
 REFUSAL_COUNT = 200
@@ -45,3 +47,26 @@ def test_disk_is_unchanged_if_whiteouts_do_not_fit(new_cluster: LocalCluster) ->
     assert "is unchanged" in error
     uri = cluster.attach_disk("clone")
     assert has_pattern(uri, 2, 0, MIB) and has_pattern(uri, 3, 2 * MIB, 16 * MIB)
+
+
+def test_signal_during_the_trims_lets_the_rollback_finish(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.create("--device-size", "64M", server_count=2)
+    uri = cluster.create_attached_disk("disk", 16 * MIB)
+    cluster.run("snapshot", "create", "disk@empty")
+    for offset in range(0, 16 * MIB, STRIPE_SIZE):
+        write_pattern(uri, 1, offset, BLOCK_SIZE)
+    cluster.run("disk", "limit", "disk", "--iops", 20)
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+
+    def count_writes() -> float:
+        return sum_metric(cluster, "storage-0", "petal_storage_requests_total", operation="write")
+
+    initial_count = count_writes()
+    with subprocess.Popen([PETAL_BINARY, "--config", cluster.config_path, "--timeout", "120",
+                           "snapshot", "rollback", "disk@empty"]) as process:
+        wait_until(lambda: count_writes() > initial_count, "the rollback has sent a trim")
+        process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    with connect_nbd(cluster.attach_disk("disk")) as handle:
+        assert not any(handle.pread(16 * MIB, 0))

@@ -143,6 +143,8 @@ class Restore {
 
   Task<Status> FinishWrites() {
     PETAL_CO_RETURN_IF_ERROR(co_await writer_->FinishWrites());
+    // Undoing a trim would need space, so the restore finishes instead.
+    if (!holes_.empty()) session_.IgnoreInterruptions();
     for (const DiskRange& hole : holes_) {
       const RangeReader::Chunk chunk{hole};
       PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(chunk));
