@@ -217,8 +217,6 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     ClosableDevice* const closable_layer = closable.get();
     pending.device = std::make_unique<MeteredDevice>(std::move(closable));
     BlockStoreOptions options;
-    // Frames save requests at the price of bytes.
-    if (config.rate_limit.bytes_per_second != 0) options.intent_ring_block_count = 0;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
     options.admit_store =

@@ -44,6 +44,9 @@ class Device {
   // Whether WriteDurably is one request without a flush: the device has FUA, or no volatile cache.
   virtual bool HasNativeDurableWrite() const { return false; }
 
+  // Whether even a small request takes time in proportion to its size.
+  virtual bool HasBandwidthLimit() const { return false; }
+
   // Whether Discard may return space: on an SSD, a thin volume or a sparse file.
   virtual bool SupportsDiscard() const { return false; }
   // Requires SupportsDiscard. The content of the range is undefined from now on, until a write that

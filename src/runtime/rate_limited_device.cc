@@ -31,6 +31,7 @@ class RateLimitedDevice final : public Device {
     device_->Flush(Enqueue(Duration::zero(), std::move(on_done)));
   }
 
+  bool HasBandwidthLimit() const override { return limit_.bytes_per_second != 0; }
   bool SupportsDiscard() const override { return device_->SupportsDiscard(); }
 
   void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {
