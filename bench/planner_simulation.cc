@@ -124,6 +124,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::Range(petal::kMinCopyCount, petal::kMaxCopyCount));
   app.add_option("--disks-per-server", options.disks_per_server, "Their mean size is 200 GB")
       ->check(CLI::Range(1, 100));
+  app.add_option("--device-bytes", options.device_bytes, "The disks must fit")
+      ->check(CLI::PositiveNumber);
   app.add_option("--rebuild-delay", delay_seconds, "Seconds from a failure to its rebuild")
       ->check(CLI::Range(0, 3000));
   CLI11_PARSE(app, argc, argv);

@@ -8,8 +8,6 @@
 namespace petal {
 namespace {
 
-// 960 GB with the default of disks_per_server.
-constexpr double kDeviceBytesPerDisk = 76.8e9;
 constexpr double kMeanDiskBytes = 200e9;
 constexpr double kMaxDiskBytes = 2e12;
 // Of the logarithm of a disk's size.
@@ -53,8 +51,7 @@ void GrowthSimulation::AddRack() {
   const bool is_large = ++rack_count_ % options_.large_rack_period == 0;
   for (uint32_t i = 0; i < options_.servers_per_rack; ++i) {
     cluster.AddServer(rack_count_, options_.devices_per_server,
-                      static_cast<uint64_t>(kDeviceBytesPerDisk * options_.disks_per_server) *
-                          (is_large ? 2 : 1));
+                      options_.device_bytes * (is_large ? 2 : 1));
   }
 }
 

@@ -14,6 +14,7 @@ struct GrowthOptions {
   // The servers of one rack join together, once a month.
   uint32_t servers_per_rack = 20;
   uint32_t devices_per_server = 12;
+  uint64_t device_bytes = 960'000'000'000;
   // Every such rack has devices of twice the capacity.
   uint32_t large_rack_period = 4;
   uint32_t deaths_per_month = 8;
