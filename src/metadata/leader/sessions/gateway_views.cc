@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/reconfiguration/write_bounds.h"
 #include "protocol/conversions.h"
 #include "protocol/view_signer.h"
