@@ -80,9 +80,9 @@ class ServiceThread {
 
  private:
   void Run(const ServiceStarter& starter, uint32_t worker_count) {
-    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create(worker_count);
+    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
     if (!loop.ok()) return start_promise_.set_value(loop.status());
-    TlsNetwork network(**loop, tls_);
+    TlsNetwork network(**loop, tls_, worker_count);
     const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
     if (!service.ok()) return start_promise_.set_value(service.status());
     access_->SetService(loop->get(), service->get());

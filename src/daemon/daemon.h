@@ -54,7 +54,7 @@ struct DaemonServices {
   std::vector<ServiceStarter> starters;
   // "IP:PORT" of the Prometheus endpoint; empty for none.
   std::string metrics_address;
-  // For each thread; see UringLoop::Create.
+  // For each thread; see TlsNetwork.
   uint32_t worker_count = 0;
   // Null if the role has none.
   std::shared_ptr<ProcessHandover> handover;

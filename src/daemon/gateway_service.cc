@@ -16,6 +16,7 @@
 #include "gateway/gateway.h"
 #include "runtime/address.h"
 #include "runtime/files.h"
+#include "runtime/workers/stream_balancer.h"
 
 namespace petal {
 namespace {
@@ -161,9 +162,10 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, *daemon);
   };
-  return DaemonServices{std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
-                        config.uses_socket_workers ? UringLoop::ChooseWorkerCount(thread_count) : 0,
-                        daemon->handover};
+  return DaemonServices{
+      std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
+      config.uses_socket_workers ? StreamBalancer::ChooseWorkerCount(thread_count) : 0,
+      daemon->handover};
 }
 
 }  // namespace

@@ -41,6 +41,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         thread_index_(options.client.shard_index),
         sockets_(options.sockets),
         server_(loop, GetThreadLimits(options)) {
+    server_.SetStreamWrapper(std::bind_front(&TlsNetwork::MakeMovable, &network));
     threads_->AddThread(thread_index_, loop, *this);
   }
 

@@ -12,20 +12,21 @@
 #include "loadgen/worker.h"
 #include "runtime/tls/tls_network.h"
 #include "runtime/uring/uring_loop.h"
+#include "runtime/workers/stream_balancer.h"
 
 namespace petal::bench {
 namespace {
 
 Measurements RunThread(const BenchOptions& options, RunControl& control, uint32_t thread_index) {
-  const StatusOr<std::unique_ptr<UringLoop>> result =
-      UringLoop::Create(UringLoop::ChooseWorkerCount(options.thread_count));
+  const StatusOr<std::unique_ptr<UringLoop>> result = UringLoop::Create();
   if (!result.ok()) {
     control.Abort(Time());
     return {.failures = {.messages = {GetMessage(result.status())}}};
   }
   UringLoop& loop = **result;
   // Without a cluster, the run uses only NBD URIs and has no credential.
-  TlsNetwork network(loop, options.target.cluster.tls);
+  TlsNetwork network(loop, options.target.cluster.tls,
+                     StreamBalancer::ChooseWorkerCount(options.thread_count));
   return loop.RunTask(
       RunWorker(loop, options, control, thread_index, CreateDiskSet(loop, network, options)));
 }

@@ -11,10 +11,9 @@
 #include "runtime/buffer_pool.h"
 #include "runtime/identity.h"
 #include "runtime/stream_state.h"
+#include "runtime/uring/file_descriptor.h"
 
 namespace petal {
-
-class FileDescriptor;
 
 // Receives the events of one Stream. They come from the event loop, never from inside a Stream or
 // Network method, and each may destroy the stream.
@@ -25,6 +24,10 @@ class StreamHandler {
   // `data` holds every received byte that is not yet consumed, and is valid during the call.
   // Returns how many leading bytes it consumed; the rest is offered again with later bytes.
   virtual size_t OnData(ByteSpan data) = 0;
+
+  // The peer has ended its output, and OnClosed is about to follow. Pausing the stream postpones
+  // that. This event must not destroy the stream.
+  virtual void OnInputEnded() {}
 
   // The last event. FailedPrecondition means that the peer's host refused the connection, Aborted
   // that the peer closed or reset it, and any other code that the cause is unknown or local.
@@ -100,6 +103,10 @@ class Stream {
   virtual StatusOr<StreamState> SaveState() {
     return absl::UnimplementedError("the stream has no socket");
   }
+
+  // Gives up the socket with whatever is queued or being received. The stream must be destroyed
+  // next.
+  virtual FileDescriptor ReleaseSocket() { return FileDescriptor(); }
 };
 
 // Accepts connections until destroyed.

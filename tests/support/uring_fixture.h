@@ -72,9 +72,6 @@ struct RecordingStream : StreamHandler {
 // A test with a real event loop, network and directory.
 class UringFixture : public testing::Test {
  protected:
-  explicit UringFixture(uint32_t worker_count = 0)
-      : loop(UringLoop::Create(worker_count).value()) {}
-
   void RunFor(Duration duration) {
     Timer timer(*loop);
     timer.Start(duration, [this] { loop->Stop(); });
@@ -118,7 +115,7 @@ class UringFixture : public testing::Test {
   }
 
   ScopedDirectory directory;
-  std::unique_ptr<UringLoop> loop;
+  std::unique_ptr<UringLoop> loop = UringLoop::Create().value();
   UringNetwork network{*loop};
 };
 

@@ -173,6 +173,10 @@ class NbdServer::Connection final : public StreamHandler {
 
   void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
     timer_.Cancel();
+    if (server_.wrap_stream_) {
+      stream_ = server_.wrap_stream_(std::move(stream_));
+      stream_->SetHandler(this);
+    }
     export_ = server_.exports_.try_emplace(disk->GetName()).first;
     export_->second.connections.push_back(this);
     transmission_.emplace(*stream_, std::move(disk), features, server_.resources_,

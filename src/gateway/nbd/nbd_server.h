@@ -47,6 +47,10 @@ class NbdServer {
   using HandoverCallback = std::function<void(Stream&, NbdNegotiation::Handover)>;
   void SetHandoverCallback(HandoverCallback on_handover) { on_handover_ = std::move(on_handover); }
 
+  // `wrap_stream` replaces the stream of each connection that enters the transmission phase.
+  using StreamWrapper = std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)>;
+  void SetStreamWrapper(StreamWrapper wrap_stream) { wrap_stream_ = std::move(wrap_stream); }
+
   // Until this is called, connections wait for their greeting without a timeout.
   void Start(DiskDirectory& directory);
 
@@ -93,6 +97,7 @@ class NbdServer {
   DiskDirectory* directory_ = nullptr;
   std::optional<NbdTlsPolicy> tls_policy_;
   HandoverCallback on_handover_;
+  StreamWrapper wrap_stream_;
   // Declared before `resources_`, whose large write tickets point into it.
   std::map<std::string, Export> exports_;
   NbdResources resources_;

@@ -82,9 +82,13 @@ void Connection::OnQueueStopped(uint32_t queue_index, uint16_t next_available_in
   CloseOnError(SendReply(Request::kGetVringBase, GetStructBytes(state)));
 }
 
-// It polls for every write, because another connection of this gateway may have the newer request.
+// It polls in every event, because another connection of this gateway may have the newer request.
 Requester::State Connection::CheckOpenSince(Time /*time*/) {
-  return socket_ && !IsDisconnected(socket_->GetSocket()) ? State::kOpen : State::kClosed;
+  const uint64_t event_number = loop_.GetEventNumber();
+  if (!socket_ || (event_number != open_event_number_ && IsDisconnected(socket_->GetSocket())))
+    return State::kClosed;
+  open_event_number_ = event_number;
+  return State::kOpen;
 }
 
 void Connection::CloseOnError(const Status& status) {

@@ -96,6 +96,8 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   std::optional<InflightRegion> inflight_region_;
   BlockDevice device_;
   std::map<uint32_t, Queue> queues_;
+  // The loop's last event in which CheckOpenSince found the socket open.
+  uint64_t open_event_number_ = 0;
   // The front end waits for the reply to GET_VRING_BASE.
   bool is_stopping_queue_ = false;
   // The disk's size at the last GET_CONFIG.

@@ -6,11 +6,22 @@
 #include "runtime/tls/tls_stream.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/uring_stream.h"
+#include "runtime/workers/stream_balancer.h"
 
 namespace petal {
 namespace {
 
 constexpr size_t kMaxWaitingCount = 4096;
+
+std::unique_ptr<Stream> RestoreOnLoop(const std::shared_ptr<const TlsContext>& context,
+                                      UringLoop& loop, FileDescriptor socket,
+                                      const StreamState& state) {
+  auto transport = std::make_unique<UringStream>(loop, std::move(socket), AsBytes(state.input),
+                                                 AsBytes(state.output));
+  if (!state.tls) return transport;
+  return std::make_unique<TlsStream>(loop, loop.GetRing().GetBufferPool(), *context, *state.tls,
+                                     std::move(transport));
+}
 
 class TlsListener final : public Listener {
  public:
@@ -54,11 +65,17 @@ class TlsListener final : public Listener {
 
 }  // namespace
 
-TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context)
+TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context,
+                       uint32_t worker_count)
     : loop_(loop),
       transport_(loop),
       context_(std::move(context)),
-      limiter_(std::make_shared<HandshakeLimiter>(loop)) {}
+      limiter_(std::make_shared<HandshakeLimiter>(loop)) {
+  if (worker_count == 0) return;
+  balancer_ = std::make_shared<StreamBalancer>(
+      std::make_shared<WorkerContext>(loop, std::bind_front(RestoreOnLoop, context_)),
+      worker_count);
+}
 
 StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
@@ -68,7 +85,7 @@ StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& addres
 }
 
 std::unique_ptr<Stream> TlsNetwork::Connect(const std::string& address) {
-  return StartTls(ConnectTransport(address));
+  return MakeMovable(StartTls(ConnectTransport(address)));
 }
 
 std::unique_ptr<Stream> TlsNetwork::StartTls(std::unique_ptr<Stream> transport) {
@@ -84,11 +101,11 @@ std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
 }
 
 std::unique_ptr<Stream> TlsNetwork::RestoreStream(FileDescriptor socket, const StreamState& state) {
-  auto transport = std::make_unique<UringStream>(loop_, std::move(socket), AsBytes(state.input),
-                                                 AsBytes(state.output));
-  if (!state.tls) return transport;
-  return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_, *state.tls,
-                                     std::move(transport));
+  return RestoreOnLoop(context_, loop_, std::move(socket), state);
+}
+
+std::unique_ptr<Stream> TlsNetwork::MakeMovable(std::unique_ptr<Stream> stream) {
+  return balancer_ ? balancer_->AddStream(std::move(stream)) : std::move(stream);
 }
 
 }  // namespace petal

@@ -11,11 +11,15 @@
 
 namespace petal {
 
+class StreamBalancer;
+
 // A UringNetwork whose streams are TlsStreams. Streams may outlive it, but listeners may not, and
 // an accept callback must not destroy its listener.
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context);
+  // While `loop` is saturated, up to `worker_count` threads run the streams of Connect and
+  // MakeMovable.
+  TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context, uint32_t worker_count = 0);
 
   // In a burst of connections, handshakes advance a few at a time, so that they do not delay the
   // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
@@ -40,11 +44,16 @@ class TlsNetwork final : public Network {
   // `socket` before the event loop next runs.
   std::unique_ptr<Stream> RestoreStream(FileDescriptor socket, const StreamState& state);
 
+  // `stream` is from this network or its transport.
+  std::unique_ptr<Stream> MakeMovable(std::unique_ptr<Stream> stream);
+
  private:
   UringLoop& loop_;
   UringNetwork transport_;
   std::shared_ptr<const TlsContext> context_;
   std::shared_ptr<HandshakeLimiter> limiter_;
+  // Null without workers.
+  std::shared_ptr<StreamBalancer> balancer_;
 };
 
 }  // namespace petal

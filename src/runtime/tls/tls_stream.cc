@@ -8,7 +8,6 @@ namespace petal {
 namespace {
 
 constexpr Duration kAlertTimeout = 1s;
-constexpr size_t kCacheLineBytes = 64;
 constexpr std::array<uint8_t, 2> kCloseNotify = {SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY};
 constexpr std::array<uint8_t, 5> kKeyUpdate = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
                                                SSL_KEY_UPDATE_NOT_REQUESTED};
@@ -171,9 +170,6 @@ Status TlsStream::DecryptRecords(ByteSpan& input) {
     const std::optional<size_t> size = RecordCipher::ParseRecordSize(input);
     if (!size) return RejectRecord(SSL_AD_UNEXPECTED_MESSAGE);
     if (input.size() < *size) break;
-    // AES-GCM stalls on each line that is in a worker's cache; prefetches overlap those misses.
-    for (size_t offset = 0; offset < *size; offset += kCacheLineBytes)
-      __builtin_prefetch(&input[offset]);
     const auto content = receiver_->Decrypt(input.first(*size), input_.Reserve(*size));
     if (!content) return RejectRecord(SSL_AD_BAD_RECORD_MAC);
     input = input.subspan(*size);
@@ -224,6 +220,7 @@ void TlsStream::DeliverInput() {
     input_ = std::move(input);
   }
   input_.ReleaseIfEmpty();
+  if (has_close_notify_ && !is_close_reported_) handler_->OnInputEnded();
   if (close_status_.ok() || is_paused_ || delivery_timer_.IsPending()) return;
   if (!alert_timer_.IsPending()) ReportClosed();
 }

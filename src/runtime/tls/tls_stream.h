@@ -46,6 +46,7 @@ class TlsStream final : public Stream, private StreamHandler {
   bool IsHandshaking() const override { return !peer_ && !transport_->IsConnecting(); }
   const Identity* GetPeerIdentity() const override { return peer_ ? &*peer_ : nullptr; }
   StatusOr<StreamState> SaveState() override;
+  FileDescriptor ReleaseSocket() override { return transport_->ReleaseSocket(); }
 
  private:
   TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context,
@@ -53,6 +54,7 @@ class TlsStream final : public Stream, private StreamHandler {
 
   size_t OnData(ByteSpan data) override;
   void OnConnected() override { handshake_->SendClientHello(); }
+  void OnInputEnded() override { handler_->OnInputEnded(); }
   void OnClosed(const Status& status) override;
   void OnDrained() override;
 

@@ -7,7 +7,6 @@
 #include <cerrno>
 
 #include "runtime/uring/file_descriptor.h"
-#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
@@ -58,14 +57,6 @@ void Operation::StartPoll(int descriptor, unsigned events) {
   io_uring_prep_poll_add(Start(), descriptor, events);
 }
 
-void Operation::StartJob(Job job) {
-  PETAL_CHECK(!IsPending());
-  job_ = std::move(job);
-  result_ = -ECANCELED;
-  is_on_worker_ = true;
-  ring_.workers_->Add(*this);
-}
-
 void Operation::CompleteWith(int result) {
   PETAL_CHECK(!IsPending());
   result_ = result;
@@ -84,16 +75,11 @@ void Operation::CancelInKernel() {
 
 Operation::Completion Operation::Interrupt() {
   if (!IsPending()) return {-ECANCELED};
-  if (std::exchange(is_on_worker_, false)) {
-    ring_.workers_->Cancel(*this);
-    CompleteWith(result_);
-  }
   CancelInKernel();
   return {result_, ring_.FindSelectedBuffer(completion_flags_)};
 }
 
 void Operation::Cancel() {
-  if (std::exchange(is_on_worker_, false)) ring_.workers_->Cancel(*this);
   CancelInKernel();
   if (!IsLinked()) return;
   Unlink();
@@ -145,10 +131,8 @@ io_uring_sqe* Ring::GetEntry() {
 bool Ring::Poll(bool may_sleep) {
   while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
   may_sleep = may_sleep && completed_.IsEmpty();
-  if (workers_ != nullptr) may_sleep = workers_->Submit(may_sleep);
   unsigned count = SubmitAndReap(may_sleep ? 1 : 0);
   while (count >= kPossiblyTruncatedBatchSize) count = SubmitAndReap(0);
-  if (workers_ != nullptr) workers_->Reap();
 
   // Completions that the callbacks add wait for the next call, so they cannot starve timers.
   if (completed_.IsEmpty()) return false;

@@ -13,23 +13,19 @@
 namespace petal {
 
 class Ring;
-class WorkerPool;
 
-// A reusable slot for one io_uring request or worker job at a time. Destruction cancels it.
+// A reusable slot for one io_uring request at a time. Destruction cancels it.
 class Operation : public ListNode {
  public:
   // `result` is a count or a negated errno. The callback may destroy the operation.
   using CompletionCallback = absl::AnyInvocable<void(int result)>;
-
-  // Runs on another thread and must not block. Returns a count or a negated errno.
-  using Job = absl::AnyInvocable<int()>;
 
   Operation(Ring& ring, CompletionCallback on_completion)
       : ring_(ring), on_completion_(std::move(on_completion)) {}
   ~Operation() { Cancel(); }
 
   // True from the start of a request until its callback is called.
-  bool IsPending() const { return is_in_kernel_ || is_on_worker_ || IsLinked(); }
+  bool IsPending() const { return is_in_kernel_ || IsLinked(); }
 
   // Returns a submission queue entry, which the caller must fill in at once.
   io_uring_sqe* Start();
@@ -37,13 +33,10 @@ class Operation : public ListNode {
   // Waits until `descriptor` has one of the poll(2) `events`.
   void StartPoll(int descriptor, unsigned events);
 
-  // Requires that the ring has workers.
-  void StartJob(Job job);
-
   // Schedules the callback without a request.
   void CompleteWith(int result);
 
-  // Blocks until the kernel or the worker has released the request's memory. Runs no callback.
+  // Blocks until the kernel has released the request's memory. Runs no callback.
   void Cancel();
 
   struct Completion {
@@ -57,15 +50,12 @@ class Operation : public ListNode {
 
  private:
   friend class Ring;
-  friend class WorkerPool;
 
   void CancelInKernel();
 
   Ring& ring_;
   CompletionCallback on_completion_;
-  Job job_;
   bool is_in_kernel_ = false;
-  bool is_on_worker_ = false;
   int result_ = 0;
   uint32_t completion_flags_ = 0;
 };
@@ -117,10 +107,6 @@ class Ring {
 
   BufferPool& GetBufferPool() { return buffer_pool_; }
 
-  // Null by default. `workers` must outlive the operations that use it.
-  void SetWorkers(WorkerPool* workers) { workers_ = workers; }
-  WorkerPool* GetWorkers() const { return workers_; }
-
  private:
   friend class Operation;
   struct ProvidedBuffers;
@@ -136,7 +122,6 @@ class Ring {
   uint64_t callback_count_ = 0;
   unsigned kernel_worker_limit_ = 0;
   BufferPool buffer_pool_{16 * kMiB};
-  WorkerPool* workers_ = nullptr;
   IntrusiveList<SubmissionHook> hooks_;
   IntrusiveList<Operation> completed_;
 };

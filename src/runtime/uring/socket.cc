@@ -1,10 +1,12 @@
 #include "runtime/uring/socket.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
@@ -91,6 +93,17 @@ Status MakeConnectionError(int error) {
     default:
       return absl::UnavailableError(DescribeErrno(error));
   }
+}
+
+size_t GetUnacknowledgedBytes(const FileDescriptor& socket) {
+  int byte_count = 0;
+  ioctl(socket.Get(), SIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
+bool IsPeerClosed(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.Get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 bool IsDisconnected(const FileDescriptor& socket) {

@@ -32,5 +32,10 @@ std::string FormatHost(const SocketAddress& address);
 
 // Returns whether both directions of a connection have ended, even if input is still unread.
 bool IsDisconnected(const FileDescriptor& socket);
+// As IsDisconnected, but also true if the peer has closed only its sending side.
+bool IsPeerClosed(const FileDescriptor& socket);
+
+// Returns the size of the socket's send queue.
+size_t GetUnacknowledgedBytes(const FileDescriptor& socket);
 
 }  // namespace petal

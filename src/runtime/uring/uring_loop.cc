@@ -8,25 +8,22 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
-#include <mutex>
 #include <random>
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/spin_lock.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/timer_queue.h"
-#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
 
 // Zero-delay timers that start further ones share one submission for at most this long.
 constexpr Duration kImmediateTimerBudget = 20us;
-// Further workers gain nothing, because the loop itself is then the limit.
-constexpr uint32_t kMaxWorkerCount = 3;
-constexpr uint32_t kCoresPerWorker = 4;
 
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device source("/dev/urandom");
@@ -39,10 +36,6 @@ class UringLoopImpl final : public UringLoop {
   UringLoopImpl(std::unique_ptr<Ring> ring, FileDescriptor post_event)
       : ring_(std::move(ring)), post_event_(std::move(post_event)) {
     post_poll_.StartPoll(post_event_.Get(), POLLIN);
-  }
-
-  void StartWorkers(FileDescriptor wakeup_event, uint32_t worker_count) {
-    ring_->SetWorkers(&workers_.emplace(*this, *ring_, std::move(wakeup_event), worker_count));
   }
 
   Time GetTime() const override {
@@ -61,10 +54,11 @@ class UringLoopImpl final : public UringLoop {
   }
 
   void CancelTimer(TimerId id) override { timers_.Cancel(id); }
-  void SetPollingDeadline(Time deadline) override {
-    polling_deadline_ = deadline;
-    if (workers_) workers_->SetPollingDeadline(deadline);
+  void SetPollingDeadline(Time deadline) override { polling_deadline_ = deadline; }
+  uint64_t GetEventNumber() const override {
+    return ring_->GetCallbackCount() + timers_.GetCallbackCount() + posted_callback_count_;
   }
+  uint64_t GetBusyIterationCount() const override { return busy_iteration_count_; }
   uint64_t GetRandom() override { return random_generator_(); }
   Ring& GetRing() override { return *ring_; }
   void Stop() override { is_stopping_ = true; }
@@ -85,9 +79,10 @@ class UringLoopImpl final : public UringLoop {
   }
 
   void PostFromAnyThread(Callback callback) override {
-    const std::lock_guard lock(post_mutex_);
-    if (posted_callbacks_.empty()) eventfd_write(post_event_.Get(), 1);
+    const SpinLock lock(is_post_locked_);
     posted_callbacks_.push_back(std::move(callback));
+    has_posted_callbacks_ = true;
+    if (is_sleeping_.exchange(false)) eventfd_write(post_event_.Get(), 1);
   }
 
   Status HandleSignals(const std::vector<int>& signal_numbers, SignalCallback on_signal) override {
@@ -106,8 +101,6 @@ class UringLoopImpl final : public UringLoop {
   }
 
  private:
-  uint64_t GetEventNumber() const { return ring_->GetCallbackCount() + timers_.GetCallbackCount(); }
-
   void RunIteration() {
     // Timers are compared with a time from before the poll. Wherever the thread stalls, I/O that
     // was ready at a timer's deadline is therefore delivered before that timer.
@@ -116,11 +109,18 @@ class UringLoopImpl final : public UringLoop {
     const bool is_idle = !is_stopping_ && !timers_.HasImmediate() && deadline > poll_time;
     const bool may_sleep = is_idle && poll_time >= polling_deadline_;
     if (may_sleep) ScheduleWakeup(deadline);
-    const bool has_completions = ring_->Poll(may_sleep);
+    if (may_sleep) is_sleeping_ = true;
+    bool is_busy = ring_->Poll(may_sleep && !has_posted_callbacks_);
+    if (may_sleep) is_sleeping_ = false;
+    is_busy |= RunPostedCallbacks();
+    busy_iteration_count_ += is_busy ? 1 : 0;
     // The thread that will answer may be waiting for this CPU.
-    if (is_idle && !may_sleep && !has_completions) sched_yield();
+    if (is_idle && !may_sleep && !is_busy) sched_yield();
     timers_.RunExpired(poll_time);
+    RunImmediateTimers();
+  }
 
+  void RunImmediateTimers() {
     timers_.RunImmediate();
     if (!timers_.HasImmediate()) return;
     const Time budget_end = GetTime() + kImmediateTimerBudget;
@@ -148,16 +148,26 @@ class UringLoopImpl final : public UringLoop {
     entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
   }
 
-  void RunPostedCallbacks() {
-    std::vector<Callback> callbacks;
+  // Returns whether any callback ran.
+  bool RunPostedCallbacks() {
+    if (!has_posted_callbacks_) return false;
     {
-      const std::lock_guard lock(post_mutex_);
-      eventfd_t count = 0;
-      eventfd_read(post_event_.Get(), &count);
-      callbacks.swap(posted_callbacks_);
+      const SpinLock lock(is_post_locked_);
+      has_posted_callbacks_ = false;
+      running_callbacks_.swap(posted_callbacks_);
     }
+    for (Callback& callback : running_callbacks_) {
+      ++posted_callback_count_;
+      callback();
+    }
+    running_callbacks_.clear();
+    return true;
+  }
+
+  void ResetPostEvent() {
+    eventfd_t count = 0;
+    eventfd_read(post_event_.Get(), &count);
     post_poll_.StartPoll(post_event_.Get(), POLLIN);
-    for (Callback& callback : callbacks) callback();
   }
 
   void DeliverSignals() {
@@ -169,12 +179,14 @@ class UringLoopImpl final : public UringLoop {
   }
 
   std::unique_ptr<Ring> ring_;
-  std::optional<WorkerPool> workers_;
   TimerQueue timers_;
   std::mt19937_64 random_generator_ = CreateRandomGenerator();
   bool is_running_ = false;
   bool is_stopping_ = false;
   Time polling_deadline_;
+  uint64_t busy_iteration_count_ = 0;
+  uint64_t posted_callback_count_ = 0;
+  std::vector<Callback> running_callbacks_;
   // The last reading of the clock, and the event during which it was taken.
   mutable Time event_time_;
   mutable uint64_t event_number_ = 0;
@@ -183,10 +195,14 @@ class UringLoopImpl final : public UringLoop {
   __kernel_timespec wakeup_timespec_{};
   Operation wakeup_{*ring_, [this](int) { wakeup_time_ = Time::max(); }};
 
-  std::mutex post_mutex_;
+  // Guards `posted_callbacks_`.
+  std::atomic_flag is_post_locked_;
+  std::atomic<bool> has_posted_callbacks_ = false;
+  // The next post must signal `post_event_`.
+  std::atomic<bool> is_sleeping_ = false;
   std::vector<Callback> posted_callbacks_;
   FileDescriptor post_event_;
-  Operation post_poll_{*ring_, [this](int) { RunPostedCallbacks(); }};
+  Operation post_poll_{*ring_, [this](int) { ResetPostEvent(); }};
 
   SignalCallback on_signal_;
   FileDescriptor signal_source_;
@@ -203,20 +219,10 @@ StatusOr<FileDescriptor> CreateEvent() {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<UringLoop>> UringLoop::Create(uint32_t worker_count) {
+StatusOr<std::unique_ptr<UringLoop>> UringLoop::Create() {
   PETAL_ASSIGN_OR_RETURN(std::unique_ptr<Ring> ring, Ring::Create());
   PETAL_ASSIGN_OR_RETURN(FileDescriptor post_event, CreateEvent());
-  auto loop = std::make_unique<UringLoopImpl>(std::move(ring), std::move(post_event));
-  if (worker_count != 0) {
-    PETAL_ASSIGN_OR_RETURN(FileDescriptor wakeup_event, CreateEvent());
-    loop->StartWorkers(std::move(wakeup_event), worker_count);
-  }
-  return loop;
-}
-
-uint32_t UringLoop::ChooseWorkerCount(uint32_t loop_count) {
-  return std::min(std::thread::hardware_concurrency() / kCoresPerWorker / loop_count,
-                  kMaxWorkerCount);
+  return std::make_unique<UringLoopImpl>(std::move(ring), std::move(post_event));
 }
 
 }  // namespace petal

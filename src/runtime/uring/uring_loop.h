@@ -21,11 +21,7 @@ class UringLoop : public EventLoop {
   using SignalCallback = absl::AnyInvocable<void(int signal_number)>;
 
   // If io_uring is unavailable, the error message names the cause and the remedy.
-  // While the loop is saturated, `worker_count` further threads run its large socket transfers.
-  static StatusOr<std::unique_ptr<UringLoop>> Create(uint32_t worker_count = 0);
-
-  // Returns the `worker_count` for each of `loop_count` loops that leaves most cores to others.
-  static uint32_t ChooseWorkerCount(uint32_t loop_count);
+  static StatusOr<std::unique_ptr<UringLoop>> Create();
 
   // Handles events until Stop() is called. May be called again, but not from a callback.
   virtual void Run() = 0;
@@ -52,6 +48,11 @@ class UringLoop : public EventLoop {
     } while (!result.has_value());
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
+
+  // Increases with each callback that the loop runs.
+  virtual uint64_t GetEventNumber() const = 0;
+  // The iterations so far that had I/O or posted callbacks.
+  virtual uint64_t GetBusyIterationCount() const = 0;
 
   // For the network and device implementations.
   virtual Ring& GetRing() = 0;

@@ -1,15 +1,10 @@
 #include "runtime/uring/uring_stream.h"
 
-#include <linux/sockios.h>
-#include <poll.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 #include <cerrno>
 #include <utility>
 
 #include "runtime/uring/socket.h"
-#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
@@ -19,8 +14,6 @@ constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
 // This much output is sent at once, while it is still in the core's cache.
 constexpr size_t kImmediateSendBytes = 128 * kKiB;
-// Shorter transfers on workers would raise the CPU time of a gateway that many disks keep busy.
-constexpr size_t kMinWorkerBytes = 32 * kKiB;
 
 int GetResult(ssize_t length) { return length < 0 ? -errno : static_cast<int>(length); }
 
@@ -69,7 +62,7 @@ void UringStream::WriteBeforeClose(ByteSpan data) {
 
 ByteSpan UringStream::SendIfLong(ByteSpan data) {
   if (output_.GetSize() + data.size() < kImmediateSendBytes || !socket_.IsOpen() ||
-      send_.IsPending() || is_output_blocked_ || NeedsWorkers()) {
+      send_.IsPending() || is_output_blocked_) {
     return data;
   }
   const size_t vector_count = output_.FillVectors(send_vectors_);
@@ -81,7 +74,6 @@ ByteSpan UringStream::SendIfLong(ByteSpan data) {
     send_.CompleteWith(result);
     return data;
   }
-  RecordTransfer(result);
   const size_t dequeued_length = std::min<size_t>(result, output_.GetSize());
   output_.Consume(dequeued_length);
   data = data.subspan(result - dequeued_length);
@@ -102,15 +94,10 @@ void UringStream::SetReadingPaused(bool paused) {
 }
 
 size_t UringStream::GetUnacknowledgedBytes() const {
-  int byte_count = 0;
-  ioctl(socket_.Get(), SIOCOUTQ, &byte_count);
-  return GetQueuedBytes() + byte_count;
+  return GetQueuedBytes() + petal::GetUnacknowledgedBytes(socket_);
 }
 
-bool UringStream::IsPeerClosed() const {
-  pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
-  return is_closed_ || poll(&request, 1, 0) > 0;
-}
+bool UringStream::IsPeerClosed() const { return is_closed_ || petal::IsPeerClosed(socket_); }
 
 StatusOr<StreamState> UringStream::SaveState() {
   PETAL_RETURN_IF_ERROR(send_error_);
@@ -126,7 +113,8 @@ StatusOr<StreamState> UringStream::SaveState() {
 }
 
 FileDescriptor UringStream::ReleaseSocket() {
-  PETAL_CHECK(!send_.IsPending() && !receive_.IsPending());
+  send_.Cancel();
+  receive_.Cancel();
   return std::move(socket_);
 }
 
@@ -152,22 +140,10 @@ void UringStream::StartOperations() {
   if (!is_paused_ && !delivery_timer_.IsPending() && !receive_.IsPending()) StartReceive();
 }
 
-bool UringStream::NeedsWorkers() const {
-  return ring_.GetWorkers() != nullptr && ring_.GetWorkers()->IsLoopSaturated();
-}
-
-void UringStream::RecordTransfer(int result) const {
-  if (ring_.GetWorkers() != nullptr && std::cmp_greater_equal(result, kMinWorkerBytes)) {
-    ring_.GetWorkers()->RecordLongTransfer(result);
-  }
-}
-
 void UringStream::StartSend() {
   const size_t vector_count = output_.FillVectors(send_vectors_);
   send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count};
-  if (output_.GetSize() >= kMinWorkerBytes && !is_output_blocked_ && NeedsWorkers()) {
-    send_.StartJob([this] { return SendMessage(); });
-  } else if (vector_count == 1) {
+  if (vector_count == 1) {
     io_uring_prep_send(send_.Start(), socket_.Get(), send_vectors_[0].iov_base,
                        send_vectors_[0].iov_len, MSG_NOSIGNAL);
   } else {
@@ -176,15 +152,6 @@ void UringStream::StartSend() {
 }
 
 void UringStream::StartReceive() {
-  // A sender with a small buffer waits for each receive, so a thread with time left does it itself.
-  if (last_receive_length_ >= kMinWorkerBytes && NeedsWorkers() &&
-      ring_.GetWorkers()->IsLoopThreadBusy()) {
-    const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
-    const int length = static_cast<int>(std::min(space.size(), kMaxReceiveBytes));
-    return receive_.StartJob([descriptor = socket_.Get(), length, data = space.data()] {
-      return GetResult(recv(descriptor, data, length, MSG_DONTWAIT));
-    });
-  }
   if (input_.IsEmpty() && last_receive_length_ < Ring::kProvidedBufferBytes) {
     // An idle stream waits without a buffer.
     input_.ReleaseIfEmpty();
@@ -202,7 +169,6 @@ void UringStream::StartReceive() {
 }
 
 void UringStream::OnSent(int result) {
-  RecordTransfer(result);
   is_output_blocked_ = result == -EAGAIN;
   if (result < 0 && !IsRetryable(result)) {
     // Unless reading is paused, what the peer sent before it closed is still delivered.
@@ -224,13 +190,13 @@ void UringStream::OnReceived(int result) {
     const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
     result = GetResult(recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT));
   }
-  RecordTransfer(result);
   last_receive_length_ = std::max(result, 0);
   if (IsRetryable(result)) return ring_.ScheduleHook(*this);
 
   if (result <= 0) {
     receive_error_ = result == 0 ? absl::AbortedError("the peer closed the connection")
                                  : MakeConnectionError(-result);
+    if (result == 0 && send_error_.ok()) handler_->OnInputEnded();
     // A pending timer reports the error after it has offered the unconsumed bytes.
     if (!is_paused_ && !delivery_timer_.IsPending()) {
       Close(send_error_.ok() ? receive_error_ : send_error_);

@@ -13,8 +13,7 @@
 namespace petal {
 
 // A socket with at most one send and one receive in flight. Each iteration therefore handles a
-// bounded amount of every stream, and a paused stream receives nothing further. While the loop is
-// saturated, long transfers run on its workers, and an expired timer does not wait for those.
+// bounded amount of every stream, and a paused stream receives nothing further.
 //
 // The end of the input is reported after the bytes before it, so not while reading is paused. A
 // failed send is reported even then.
@@ -40,10 +39,7 @@ class UringStream final : public Stream, private SubmissionHook {
   const FileDescriptor* GetSocket() const override { return &socket_; }
   bool IsConnecting() const override { return connector_ != nullptr; }
   StatusOr<StreamState> SaveState() override;
-
-  // Gives up the socket, after which the stream must be destroyed. Call it from OnData, with no
-  // output queued.
-  FileDescriptor ReleaseSocket();
+  FileDescriptor ReleaseSocket() override;
 
  private:
   void OnConnected(StatusOr<FileDescriptor> socket);
@@ -53,8 +49,6 @@ class UringStream final : public Stream, private SubmissionHook {
   // Sends `send_message_` without blocking. Returns a count or a negated errno.
   int SendMessage() const;
   void StartOperations() override;
-  bool NeedsWorkers() const;
-  void RecordTransfer(int result) const;
   void StartSend();
   void StartReceive();
   void OnSent(int result);

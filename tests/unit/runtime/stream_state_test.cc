@@ -15,8 +15,6 @@ namespace {
 class StreamStateTest : public UringFixture,
                         public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:
-  StreamStateTest() : UringFixture(/*worker_count=*/1) {}
-
   // Like a process that exits, the old stream sends no close_notify.
   void ReplaceStream(RecordingStream& end, const StreamState& state) {
     FileDescriptor socket(dup(state.socket));

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace petal {
+
+using Chunk = std::vector<uint8_t>;
+
+// Recycles chunks of kChunkBytes capacity. It is thread-safe.
+class ChunkPool {
+ public:
+  static constexpr size_t kChunkBytes = 64 * kKiB;
+
+  Chunk AllocateChunk();
+  void RecycleChunk(Chunk chunk);
+
+ private:
+  std::atomic_flag is_locked_;
+  std::vector<Chunk> free_chunks_;
+};
+
+// Bytes that one thread passes to another. It is not thread-safe.
+class ChunkQueue {
+ public:
+  size_t GetSize() const { return size_; }
+  void AppendBytes(ChunkPool& pool, ByteSpan data);
+  // Copies no bytes.
+  void AppendQueue(ChunkQueue other);
+
+  // Calls function(bytes) for each chunk of `queue`, and recycles it.
+  template <typename Function>
+  static void ConsumeChunks(ChunkQueue queue, ChunkPool& pool, Function function) {
+    for (Chunk& chunk : queue.chunks_) {
+      function(ByteSpan(chunk));
+      pool.RecycleChunk(std::move(chunk));
+    }
+  }
+
+ private:
+  std::vector<Chunk> chunks_;
+  size_t size_ = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "runtime/workers/movable_stream.h"
+
+namespace petal {
+
+// What an event loop has done in one sampling interval.
+struct LoopLoad {
+  double bytes_per_second = 0;
+  // The fraction of the interval in which its thread ran.
+  double cpu_share = 0;
+  // Of the iterations that had events.
+  double bytes_per_iteration = 0;
+};
+
+// Decides from a series of samples whether a loop's streams should run on workers.
+class OffloadPolicy {
+ public:
+  bool UpdateDecision(const LoopLoad& load);
+
+ private:
+  bool uses_workers_ = false;
+  // Consecutive samples that contradict the decision.
+  int contrary_count_ = 0;
+  // What the loop transferred by itself when it was saturated.
+  double saturated_bytes_per_second_ = 0;
+};
+
+// Moves the busy streams of one event loop to workers while the loop is saturated, and back
+// afterwards. It starts the workers when it first needs them. See journal/socket-workers.md.
+class StreamBalancer : public std::enable_shared_from_this<StreamBalancer> {
+ public:
+  // Returns the `worker_count` for each of `loop_count` loops that leaves most cores to others.
+  static uint32_t ChooseWorkerCount(uint32_t loop_count);
+
+  StreamBalancer(std::shared_ptr<WorkerContext> context, uint32_t worker_count)
+      : context_(std::move(context)), worker_count_(worker_count) {}
+
+  // The result shares the ownership of the balancer.
+  std::unique_ptr<Stream> AddStream(std::unique_ptr<Stream> stream);
+
+ private:
+  class BalancedStream;
+  struct Counters {
+    Time time;
+    Duration cpu_time{};
+    uint64_t iteration_count = 0;
+  };
+
+  Counters ReadCounters() const;
+  void RecordTransfer(size_t length);
+  void StartSample();
+  void FinishSample(const Counters& start);
+  void StartWorkers();
+  // Returns whether a stream is on a worker afterwards.
+  bool MoveStreams(bool uses_workers);
+
+  const std::shared_ptr<WorkerContext> context_;
+  uint32_t worker_count_;
+  std::vector<std::shared_ptr<SocketWorker>> workers_;
+  std::list<MovableStream*> streams_;
+  OffloadPolicy policy_;
+  // Since the last sample started.
+  uint64_t transferred_bytes_ = 0;
+  Timer sample_timer_{context_->home_loop};
+};
+
+}  // namespace petal
