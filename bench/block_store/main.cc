@@ -19,6 +19,10 @@ struct Options {
   std::string memory_directory = "/dev/shm";
   uint64_t device_mib = 1024;
   uint64_t index_gib = 128;
+  uint64_t index_memory_kib = 0;
+  uint64_t stride = 1;
+  Layer snapshot_count = 0;
+  uint64_t request_count = 1'000'000;
 };
 
 // A stripe is the largest request that a gateway sends.
@@ -211,6 +215,95 @@ void MeasureRestart(const Options& options) {
   }
 }
 
+void LimitIndexMemory(StoreDriver& driver, const Options& options) {
+  if (options.index_memory_kib != 0)
+    driver.GetStore().LimitIndexMemory(options.index_memory_kib * kKiB);
+}
+
+// Returns the written block among the `index`-th `stride` blocks.
+uint64_t GetSparseBlock(uint64_t index, uint64_t stride) {
+  return index * stride + (index * 0x9e3779b97f4a7c15 >> 32) % stride;
+}
+
+// Reads and overwrites the first `block_count` results of GetSparseBlock.
+void RunIndexLoads(StoreDriver& driver, const Options& options, uint64_t block_count,
+                   uint64_t depth) {
+  const struct {
+    const char* label;
+    double skew;  // As in AgingTraffic.
+    double fraction;
+  } distributions[] = {{"a hundredth", 1, 0.01}, {"skew 7", 7, 1}, {"uniform", 1, 1}};
+  for (const auto& distribution : distributions) {
+    const auto choose_block = [&](uint64_t) {
+      const double position = std::pow(Divide(driver.DrawBelow(kTiB), kTiB), distribution.skew);
+      const auto index = static_cast<uint64_t>(position * distribution.fraction *
+                                               static_cast<double>(block_count));
+      const uint64_t block = GetSparseBlock(index, options.stride);
+      return BlockRange{block, block + 1};
+    };
+    const uint64_t request_count = options.request_count / (depth == 1 ? 16 : 1);
+    driver.RunLoad({options.request_count / 2, 32, 1, choose_block});
+    for (const double read_fraction : {1.0, 0.0}) {
+      const LoadResult result = driver.RunLoad({request_count, depth, read_fraction, choose_block});
+      PrintResult(fmt::format("{} {}, depth {} ({})", distribution.label,
+                              read_fraction == 0 ? "writes" : "reads", depth,
+                              DescribeLatency(read_fraction == 0 ? result.writes : result.reads)),
+                  result);
+    }
+  }
+}
+
+// Each snapshot has changed a twentieth of the blocks. Returns the number of distinct blocks.
+uint64_t FillSparseDisks(StoreDriver& driver, const Options& options) {
+  LayerSet layers;
+  while (layers.head < options.snapshot_count) layers.snapshots.push_back(layers.head++);
+  driver.SetLayer(layers.head);
+  std::vector<BlockRecord> records;
+  uint64_t index = 0;
+  for (uint64_t count = 0; count < options.index_gib * kGiB / kBlockSize; count += records.size()) {
+    const SegmentId segment = {
+        1, static_cast<uint32_t>(GetSparseBlock(index, options.stride) / kSegmentBlockCount)};
+    if (driver.GetStore().GetLayers(segment) != layers)
+      driver.GetStore().SetLayers(segment, layers);
+    for (records.clear(); records.size() < 2 * kStripeBlockCount; ++index) {
+      const uint64_t block = GetSparseBlock(index, options.stride);
+      if (block / kSegmentBlockCount != segment.index) break;
+      for (Layer layer = 0; layer <= layers.head; ++layer) {
+        if (layer == 0 || driver.DrawBelow(20) == 0)
+          records.push_back({block % kSegmentBlockCount, layer});
+      }
+    }
+    driver.InstallRecords(segment, records);
+  }
+  return index;
+}
+
+void MeasureScale(const Options& options) {
+  // The default ring of a large device would not fit in memory.
+  StoreDriver driver(
+      "", options.index_gib * kGiB / 8 * 9 + 8 * kGiB, DataMode::kDiscarded,
+      {.log_block_count = options.index_memory_kib == 0 ? 0 : 3 * kGiB / kBlockSize});
+  const uint64_t start_bytes = GetResidentBytes();
+  LimitIndexMemory(driver, options);
+  RunIndexLoads(driver, options, FillSparseDisks(driver, options), 32);
+  const StoreUsage usage = driver.GetStore().GetUsage();
+  fmt::print("{} replicas: {} MiB resident, {} MiB estimated, {} MiB of leaves\n",
+             driver.GetStore().ListReplicas().size(), (GetResidentBytes() - start_bytes) / kMiB,
+             usage.memory_bytes / kMiB, usage.index_bytes / kMiB);
+  for (int i = 0; i < 3; ++i) {
+    const RestartResult result = driver.Restart();
+    fmt::print("restart: {:.2f} s, {:.2f} s CPU, {} MiB read, {} MiB resident\n", result.seconds,
+               result.cpu_seconds, result.read_bytes / kMiB, result.resident_bytes / kMiB);
+  }
+}
+
+void MeasureMisses(const Options& options) {
+  StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
+  LimitIndexMemory(driver, options);
+  const uint64_t block_count = FillStore(driver, 80) / options.stride;
+  for (const uint64_t depth : {1, 32}) RunIndexLoads(driver, options, block_count, depth);
+}
+
 // The interval makes checkpoints run for about half of the writes.
 void MeasureCheckpoints(const Options& options) {
   const uint64_t device_size = options.device_mib * kMiB;
@@ -298,7 +391,9 @@ int main(int argc, char** argv) {
       {"defragmentation", MeasureDefragmentation},
       {"first-writes", MeasureFirstWrites},
       {"memory", MeasureMemory},
+      {"misses", MeasureMisses},
       {"restart", MeasureRestart},
+      {"scale", MeasureScale},
       {"sequential", MeasureSequentialReads}};
   Options options;
   std::vector<std::string> names;
@@ -312,8 +407,15 @@ int main(int argc, char** argv) {
   app.add_option("--device-mib", options.device_mib, "For the suites that store data")
       ->check(CLI::Range(64, 1 << 20));
   app.add_option("--index-gib", options.index_gib,
-                 "The stored data for `cpu`, `first-writes` and `restart`")
-      ->check(CLI::Range(1, 8192));
+                 "The stored data for `cpu`, `first-writes`, `restart` and `scale`")
+      ->check(CLI::Range(1, 12288));
+  app.add_option("--index-memory-kib", options.index_memory_kib,
+                 "The index's memory limit for `misses` and `scale`; 0 keeps it resident");
+  app.add_option("--requests", options.request_count, "For each load of `misses` and `scale`")
+      ->check(CLI::Range(1000, 1 << 30));
+  app.add_option("--stride", options.stride, "`scale` writes one in this many blocks")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--snapshots", options.snapshot_count, "For `scale`")->check(CLI::Range(0, 512));
   int descriptor = -1;
   app.add_option("--open-descriptor", descriptor)->group("");
   CLI11_PARSE(app, argc, argv);

@@ -1,5 +1,7 @@
 #include "bench/block_store/observed_device.h"
 
+#include <unistd.h>
+
 namespace petal::blockstore {
 
 void ObservedDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
@@ -14,21 +16,37 @@ void ObservedDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallbac
         });
   }
   if (!IsDiscarded(offset)) return file_->Read(offset, buffer, std::move(on_done));
-  for (; !buffer.empty(); buffer = buffer.subspan(kBlockSize)) {
-    std::memcpy(buffer.data(), constant_block_.data(), kBlockSize);
+  for (; !buffer.empty(); buffer = buffer.subspan(kBlockSize), offset += kBlockSize) {
+    if (!is_block_kept_.empty() && is_block_kept_[offset / kBlockSize]) {
+      PETAL_CHECK(pread(descriptor_, buffer.data(), kBlockSize, offset) == kBlockSize);
+    } else {
+      std::memcpy(buffer.data(), constant_block_.data(), kBlockSize);
+    }
+  }
+  CompleteOperation(std::move(on_done));
+}
+
+void ObservedDevice::WriteMetadataBlocks(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  is_block_kept_.resize(GetSize() / kBlockSize);
+  for (; !data.empty(); data = data.subspan(kBlockSize), offset += kBlockSize) {
+    // The end of the device holds the second copies of index leaves, which nothing reads.
+    const bool is_kept = LoadStruct<uint64_t>(data) != LoadStruct<uint64_t>(constant_block_) &&
+                         offset < GetSize() - GetSize() / 64;
+    is_block_kept_[offset / kBlockSize] = is_kept;
+    if (is_kept) PETAL_CHECK(pwrite(descriptor_, data.data(), kBlockSize, offset) == kBlockSize);
   }
   CompleteOperation(std::move(on_done));
 }
 
 void ObservedDevice::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
   RecordWrite(offset, data);
-  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
+  if (IsDiscarded(offset)) return WriteMetadataBlocks(offset, data, std::move(on_done));
   file_->Write(offset, data, std::move(on_done));
 }
 
 void ObservedDevice::WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) {
   RecordWrite(offset, data);
-  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
+  if (IsDiscarded(offset)) return WriteMetadataBlocks(offset, data, std::move(on_done));
   file_->WriteDurably(offset, data, std::move(on_done));
 }
 
@@ -57,7 +75,9 @@ bool ObservedDevice::IsDiscarded(uint64_t offset) const {
 }
 
 void ObservedDevice::CompleteOperation(StatusCallback on_done) {
-  loop_.StartTimer(0s, [on_done = std::move(on_done)]() mutable { on_done(absl::OkStatus()); });
+  loop_.StartTimer(0s, [this, number = file_number_, on_done = std::move(on_done)]() mutable {
+    if (number == file_number_) on_done(absl::OkStatus());
+  });
 }
 
 }  // namespace petal::blockstore

@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <ctime>
-#include <filesystem>
 #include <fstream>
 
 #include "blockstore/device_io.h"
@@ -41,15 +41,17 @@ StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, Dat
     : mode_(mode), options_(std::move(options)) {
   const MutableByteSpan data = data_.GetBlocks(0, data_.GetBlockCount());
   FillWithRandomBytes(data);
-  const std::string path = fmt::format("{}/block-store-bench-{}", directory, getpid());
-  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL, 0600));
-  PETAL_CHECK(file_.IsOpen());
-  std::filesystem::resize_file(path, device_size);
-  std::filesystem::remove(path);
+  for (uint64_t i = 1; mode == DataMode::kDiscarded && i < data_.GetBlockCount(); ++i) {
+    std::ranges::copy(data_.GetBlocks(0), data_.GetBlocks(i).begin());
+  }
+  file_ = FileDescriptor(directory.empty() ? memfd_create("block-store-bench", 0)
+                                           : open(directory.c_str(), O_RDWR | O_TMPFILE, 0600));
+  PETAL_CHECK(file_.IsOpen() && ftruncate(file_.Get(), device_size) == 0);
   std::unique_ptr<Device> file = OpenUringDevice(*loop_, GetPath(file_.Get())).value();
   if (mode == DataMode::kStored) loop_->RunTask(PrewriteDevice({*loop_, *file}, data));
-  device_ = std::make_unique<ObservedDevice>(
-      *loop_, std::move(file), mode == DataMode::kStored ? ByteSpan() : data_.GetBlocks(0));
+  device_ =
+      std::make_unique<ObservedDevice>(*loop_, std::move(file), file_.Get(),
+                                       mode == DataMode::kStored ? ByteSpan() : data_.GetBlocks(0));
   store_ = loop_->RunTask(BlockStore::Format(*loop_, *device_, options_)).value();
   if (mode == DataMode::kStored) store_->EnableDefragmentation();
 }
@@ -71,13 +73,30 @@ LoadResult StoreDriver::RunLoad(const Load& load) {
   return std::exchange(result_, {});
 }
 
+void StoreDriver::InstallRecords(SegmentId segment, std::span<BlockRecord> records) {
+  PETAL_CHECK(mode_ == DataMode::kDiscarded);
+  for (BlockRecord& record : records) {
+    record.checksum = ComputeDataChecksum(segment, record.block, data_.GetBlocks(0));
+  }
+  PETAL_CHECK(store_
+                  ->Install(segment, {records.front().block, records.back().block + 1}, {}, records,
+                            data_.GetBlocks(0, records.size()), /*log_change=*/false)
+                  .ok());
+  store_->WaitDurable([this](const Status&) { loop_->Stop(); });
+  loop_->Run();
+}
+
+void StoreDriver::RunFor(Duration duration) {
+  loop_->StartTimer(duration, [this] { loop_->Stop(); });
+  loop_->Run();
+}
+
 double StoreDriver::WaitForDefragmentation() {
   const Time start_time = loop_->GetTime();
   Time last_move_time = start_time;
   while (loop_->GetTime() - last_move_time < 2s) {
     const uint64_t moved_bytes = store_->GetDefragmentedBytes();
-    loop_->StartTimer(50ms, [this] { loop_->Stop(); });
-    loop_->Run();
+    RunFor(50ms);
     if (store_->GetDefragmentedBytes() != moved_bytes) last_move_time = loop_->GetTime();
   }
   return ToSeconds(last_move_time - start_time);
@@ -94,7 +113,7 @@ void ReportRestart(int descriptor) {
   const BlockBuffer data(1);
   FillWithRandomBytes(data.GetBlocks(0));
   const std::unique_ptr<UringLoop> loop = UringLoop::Create().value();
-  ObservedDevice device(*loop, OpenUringDevice(*loop, GetPath(descriptor)).value(),
+  ObservedDevice device(*loop, OpenUringDevice(*loop, GetPath(descriptor)).value(), descriptor,
                         data.GetBlocks(0));
   const uint64_t start_bytes = GetResidentBytes();
   const Time start_time = loop->GetTime();
@@ -110,9 +129,13 @@ void ReportRestart(int descriptor) {
 
 RestartResult StoreDriver::Restart() {
   PETAL_CHECK(mode_ == DataMode::kDiscarded);
+  // The store may still be writing index leaves.
+  do {
+    RunFor(20ms);
+  } while (device_->TakeCounters().write_count > 0);
   const uint64_t used_bytes = store_->GetUsage().used_bytes;
-  store_.reset();
   device_->SetFile(nullptr);
+  store_.reset();
   // This process would reuse the memory of the old index, without page faults.
   const std::string command =
       fmt::format("/proc/{}/exe restart --open-descriptor {}", getpid(), file_.Get());

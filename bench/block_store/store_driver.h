@@ -56,9 +56,10 @@ class StoreDriver {
  public:
   enum class DataMode {
     kStored,     // The file is prewritten. Data is incompressible, and reads are verified.
-    kDiscarded,  // The file is sparse, and holds only the log.
+    kDiscarded,  // The file is sparse, and holds only metadata.
   };
 
+  // The file is in memory if `directory` is empty.
   StoreDriver(const std::string& directory, uint64_t device_size, DataMode mode,
               BlockStoreOptions options = {});
 
@@ -69,6 +70,9 @@ class StoreDriver {
   // Sets the layer of later requests.
   void SetLayer(Layer layer) { layer_ = layer; }
   LoadResult RunLoad(const Load& load);
+  // Stores up to kMaxTransferBlocks records, after setting their checksums. Requires kDiscarded.
+  void InstallRecords(SegmentId segment, std::span<BlockRecord> records);
+  void RunFor(Duration duration);
   // Runs without requests until the store has moved no data for 2 s. Returns the seconds before
   // that.
   double WaitForDefragmentation();

@@ -20,38 +20,62 @@ std::optional<BlockReader::Start> BlockReader::GetOldestStart() const {
   return requests_.front().start;
 }
 
-void BlockReader::Read(SegmentId segment, const BlockIndex& index, Layer layer, BlockRange blocks,
+void BlockReader::Read(SegmentId segment, IndexPager& pager, Layer layer, BlockRange blocks,
                        BlockStore::ReadCallback on_done) {
   Request& request = CreateRequest(segment);
   request.on_data = std::move(on_done);
-  if (IsValidRange(blocks) && blocks.GetCount() <= BlockStore::kMaxTransferBlocks) {
-    request.slots.resize(blocks.GetCount());
-    IndexView(index).VisitPages(
-        blocks, [&](const IndexPage& page, uint64_t base, const BlockMask& mask) {
-          mask.ForEach([&](uint32_t offset) {
-            const uint64_t block = base + offset;
-            request.slots[block - blocks.begin] = {block, page.FindVisible(offset, layer)};
-          });
-          return true;
-        });
-  } else {
-    request.status = absl::InvalidArgumentError(
-        fmt::format("cannot read blocks [{}, {}) in one request", blocks.begin, blocks.end));
+  request.pending_lookup_count = 1;
+  if (!IsValidRange(blocks) || blocks.GetCount() > BlockStore::kMaxTransferBlocks) {
+    return FinishLookup(
+        request, absl::InvalidArgumentError(fmt::format(
+                     "cannot read blocks [{}, {}) in one request", blocks.begin, blocks.end)));
   }
-  StartRequest(request);
+  request.slots.resize(blocks.GetCount());
+  // The captures fit in the callback's inline storage.
+  const auto fill_slots = [&request, layer, first_block = static_cast<uint32_t>(blocks.begin)](
+                              const IndexView& index, BlockRange part) {
+    index.VisitPages(part, [&](const IndexPage& page, uint64_t base, const BlockMask& mask) {
+      mask.ForEach([&](uint32_t offset) {
+        const uint64_t block = base + offset;
+        request.slots[block - first_block] = {block, page.FindVisible(offset, layer)};
+      });
+      return true;
+    });
+  };
+  pager.VisitIndex(segment, blocks, fill_slots,
+                   [this, &request](const Status& status) { FinishLookup(request, status); });
 }
 
-void BlockReader::ReadRecords(SegmentId segment, const BlockIndex& index,
+void BlockReader::ReadRecords(SegmentId segment, IndexPager& pager,
                               std::span<const BlockRange> ranges, Tombstones tombstones,
                               BlockStore::RecordsCallback on_done) {
   Request& request = CreateRequest(segment);
   request.on_records = std::move(on_done);
   request.status = log_.GetHealth();
-  const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {
-    request.records.push_back({block, layer, entry.GetKind(), entry.checksum});
-    if (entry.HasData()) request.slots.push_back({block, entry});
+  request.pending_lookup_count = ranges.size() + 1;
+  const auto add_records = [&request, tombstones](const IndexView& index, BlockRange part) {
+    const auto add_record = [&request](uint64_t block, Layer layer, IndexEntry entry) {
+      request.records.push_back({static_cast<uint32_t>(block), layer, entry});
+    };
+    VisitRecords(index, part, add_record, tombstones);
   };
-  for (const BlockRange blocks : ranges) VisitRecords(index, blocks, add_record, tombstones);
+  for (const BlockRange blocks : ranges) {
+    pager.VisitIndex(segment, blocks, add_records,
+                     [this, &request](const Status& status) { FinishLookup(request, status); });
+  }
+  FinishLookup(request, absl::OkStatus());
+}
+
+void BlockReader::FinishLookup(Request& request, const Status& status) {
+  request.status.Update(status);
+  if (--request.pending_lookup_count > 0) return;
+  // Leaves arrive in any order.
+  if (!std::ranges::is_sorted(request.records, {}, &IndexRecord::block)) {
+    std::ranges::stable_sort(request.records, {}, &IndexRecord::block);
+  }
+  for (const IndexRecord& record : request.records) {
+    if (record.entry.HasData()) request.slots.push_back({record.block, record.entry});
+  }
   StartRequest(request);
 }
 
@@ -240,7 +264,10 @@ Status BlockReader::VerifySlots(const Request& request) {
 }
 
 RecordSet BlockReader::TakeRecords(Request& request) {
-  RecordSet result = {.records = std::move(request.records)};
+  RecordSet result;
+  for (const auto& [block, layer, entry] : request.records) {
+    result.records.push_back({block, layer, entry.GetKind(), entry.checksum});
+  }
   result.data.reserve(request.slots.size() * kBlockSize);
   size_t slot_index = 0;
   for (BlockRecord& record : result.records) {

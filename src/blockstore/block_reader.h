@@ -3,7 +3,7 @@
 #include <list>
 
 #include "blockstore/block_store.h"
-#include "blockstore/index/block_index.h"
+#include "blockstore/index/index_pager.h"
 #include "blockstore/log/log_writer.h"
 #include "blockstore/slow_read_errors.h"
 
@@ -24,10 +24,10 @@ class BlockReader {
   // Returns nullopt if no read is outstanding.
   std::optional<Start> GetOldestStart() const;
 
-  // See the BlockStore methods of the same names. `index` is used during the call only.
-  void Read(SegmentId segment, const BlockIndex& index, Layer layer, BlockRange blocks,
+  // See the BlockStore methods of the same names.
+  void Read(SegmentId segment, IndexPager& pager, Layer layer, BlockRange blocks,
             BlockStore::ReadCallback on_done);
-  void ReadRecords(SegmentId segment, const BlockIndex& index, std::span<const BlockRange> ranges,
+  void ReadRecords(SegmentId segment, IndexPager& pager, std::span<const BlockRange> ranges,
                    Tombstones tombstones, BlockStore::RecordsCallback on_done);
 
  private:
@@ -61,6 +61,7 @@ class BlockReader {
     Status status;
     std::vector<Slot> slots;
     BlockBuffer buffer;
+    uint64_t pending_lookup_count = 0;
     uint64_t pending_read_count = 0;
     // Read one at a time, because the kernel merges adjacent reads, which then fail together.
     std::vector<Transfer> separate_transfers;
@@ -68,10 +69,12 @@ class BlockReader {
     // Either the first is set, or the other two.
     BlockStore::ReadCallback on_data;
     BlockStore::RecordsCallback on_records;
-    std::vector<BlockRecord> records;
+    std::vector<IndexRecord> records;
   };
 
   Request& CreateRequest(SegmentId segment);
+  // Starts the request after its last lookup in the index.
+  void FinishLookup(Request& request, const Status& status);
   void StartRequest(Request& request);
   // Returns the number of buffer blocks.
   static uint32_t AssignBufferIndexes(std::span<Slot> slots);

@@ -5,8 +5,10 @@
 #include "blockstore/block_reader.h"
 #include "blockstore/hang_detector.h"
 #include "blockstore/index/index_collector.h"
+#include "blockstore/index/index_flusher.h"
 #include "blockstore/index/index_queries.h"
 #include "blockstore/index/layer_groups.h"
+#include "blockstore/index/replica_queries.h"
 #include "blockstore/index/snapshot_queries.h"
 #include "blockstore/log/checkpointer.h"
 #include "blockstore/log/recovery.h"
@@ -39,7 +41,7 @@ void ReserveIntentRings(const BlockStoreOptions& options, RecoveredStore& store)
 }
 
 // Each mutation builds one record, applies it to the state and appends it to the log.
-class LoggedBlockStore final : public BlockStore {
+class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
  public:
   LoggedBlockStore(EventLoop& loop, Device& device, const BlockStoreOptions& options,
                    std::unique_ptr<RecoveredStore> store)
@@ -56,20 +58,23 @@ class LoggedBlockStore final : public BlockStore {
                                store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
                       options.image_record_bytes),
         reader_(loop, hang_detector_, log_),
+        pager_({loop, hang_detector_}, state_, log_, *this, options.max_leaf_bytes),
         space_(loop, store_->superblock, store_->CountDataBlocks(), state_, store_->free_space,
-               log_, reader_, options.max_pending_bytes),
-        collector_(loop, state_, options.collection_slice_size, options.collection_interval,
+               log_, reader_, pager_, options.max_pending_bytes),
+        flusher_(loop, state_, pager_, space_),
+        collector_(loop, state_, pager_, options.collection_slice_size, options.collection_interval,
                    [this](RecordType type, SegmentId segment, BlockRange blocks) {
                      CollectSlice(type, segment, blocks);
                    }),
         reclaim_timer_(loop),
-        mover_({loop, device}, state_, store_->free_space, log_,
+        mover_({loop, device}, pager_, store_->free_space, log_,
                [this](SegmentId segment, std::span<const IndexRecord> records) {
                  Relocate(segment, records);
                }),
         discarder_({loop, device}, store_->free_space, space_, log_, MakePacer(),
                    options.discard_delay),
-        metadata_scrubber_({loop, device}, *store_, log_, [this] { UpdateLogReservation(); }) {
+        metadata_scrubber_({loop, device}, *store_, log_, pager_,
+                           [this] { UpdateLogReservation(); }) {
     UpdateLogReservation();
     if (options.get_host_counter) host_counter_ = options.get_host_counter(uuid_);
     // Background work could otherwise raise the counter of an old image to that of the host.
@@ -104,10 +109,11 @@ class LoggedBlockStore final : public BlockStore {
     return store_->repairs.size() + metadata_scrubber_.GetErrorCount();
   }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
+  void LimitIndexMemory(uint64_t limit_bytes) override { flusher_.SetMemoryLimit(limit_bytes); }
   void EnableDefragmentation() override {
     discarder_.Enable();
     if (!defragmenter_)
-      defragmenter_.emplace(state_, store_->free_space, space_, mover_, MakePacer());
+      defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
   uint64_t GetDefragmentedBytes() const override {
     return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
@@ -120,7 +126,8 @@ class LoggedBlockStore final : public BlockStore {
     const Time now = loop_.GetTime();
     const auto read_start = reader_.GetOldestStart();
     const Duration age =
-        now - std::min(log_.GetSubmitTime().value_or(now), read_start ? read_start->time : now);
+        now - std::min({log_.GetSubmitTime().value_or(now), read_start ? read_start->time : now,
+                        pager_.GetOldestReadTime().value_or(now)});
     return GetRetriedError().ok() ? std::min(age, hang_detector_.GetHangTime()) : age;
   }
 
@@ -135,7 +142,7 @@ class LoggedBlockStore final : public BlockStore {
   std::vector<SegmentId> ListReplicas() const override {
     std::vector<SegmentId> segments;
     for (const auto& [segment, replica] : state_.GetReplicas()) {
-      if (segment.disk != kReservedDiskId) segments.push_back(segment);
+      if (segment.disk != kReservedDiskId && !replica->is_deleted) segments.push_back(segment);
     }
     return segments;
   }
@@ -149,7 +156,7 @@ class LoggedBlockStore final : public BlockStore {
     return state_.GetReplica(segment).layers;
   }
   uint64_t GetUsedBytes(SegmentId segment) const override {
-    return GetIndex(segment).GetDataBlockCount() * kBlockSize;
+    return state_.GetReplica(segment).GetDataBlockCount() * kBlockSize;
   }
 
   Status Write(SegmentId segment, const WriteStamp& stamp, uint64_t first_block,
@@ -199,14 +206,16 @@ class LoggedBlockStore final : public BlockStore {
 
   Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) override {
     if (record.block >= kSegmentBlockLimit) return absl::OkStatus();
+    const BlockRange blocks = {record.block, record.block + 1};
+    PETAL_RETURN_IF_ERROR(pager_.RequestIndex(segment, blocks));
     const std::optional<Layer> layer =
-        FindChecksum(GetIndex(segment), record.block,
+        FindChecksum(pager_.GetView(segment, blocks), record.block,
                      GetLayerGroup(GetLayers(segment), record.layer), record.checksum);
     if (!layer.has_value()) return absl::OkStatus();
     BlockRecord restored = record;
     restored.layer = *layer;
-    return Install(segment, {record.block, record.block + 1}, {*layer, *layer + 1}, {&restored, 1},
-                   data, /*log_change=*/false);
+    return Install(segment, blocks, {*layer, *layer + 1}, {&restored, 1}, data,
+                   /*log_change=*/false);
   }
 
   void SetProgress(SegmentId segment, const ReplicaProgress& progress) override {
@@ -231,81 +240,107 @@ class LoggedBlockStore final : public BlockStore {
   }
 
   void DeleteReplica(SegmentId segment) override {
-    checkpointer_.HandleReplicaDeletion(segment);
     if (defragmenter_) defragmenter_->HandleReplicaDeletion(segment);
-    BeginRecord(record_, RecordType::kDeleteReplica, segment);
+    if (state_.GetReplica(segment).leaves.GetEndBlock() == 0) return RemoveReplica(segment);
+    checkpointer_.HandleChangesRemoval(segment, GetChanges(segment).size());
+    BeginRecord(record_, RecordType::kClearReplica, segment);
     CommitRecord();
   }
 
   void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
     activity_.RecordRequest();
-    reader_.Read(segment, GetIndex(segment), layer, blocks, std::move(on_done));
+    reader_.Read(segment, pager_, layer, blocks, std::move(on_done));
   }
   void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges, Tombstones tombstones,
                    RecordsCallback on_done) override {
     std::vector<BlockRange> clamped(ranges.size());
     std::ranges::transform(ranges, clamped.begin(), ClampRange);
     activity_.RecordRequest();
-    reader_.ReadRecords(segment, GetIndex(segment), clamped, tombstones, std::move(on_done));
+    reader_.ReadRecords(segment, pager_, clamped, tombstones, std::move(on_done));
   }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
     std::vector<BlockRecord> records;
     const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {
       records.push_back({block, layer, entry.GetKind(), entry.checksum});
     };
-    VisitRecords(GetIndex(segment), ClampRange(blocks), add_record, Tombstones::kHidingData);
+    VisitRecords(GetView(segment, blocks), ClampRange(blocks), add_record, Tombstones::kHidingData);
     return records;
   }
   std::vector<ZeroRun> ListZeroRuns(SegmentId segment, BlockRange blocks,
                                     size_t max_run_count) const override {
-    return blockstore::ListZeroRuns(GetIndex(segment), ClampRange(blocks), max_run_count);
+    return blockstore::ListZeroRuns(GetView(segment, blocks), ClampRange(blocks), max_run_count);
   }
   std::vector<BlockRange> ListDamagedBlocks(SegmentId segment) const override {
-    return blockstore::ListDamagedBlocks(GetIndex(segment));
+    return blockstore::ListDamagedBlocks(state_.GetReplica(segment));
   }
   RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks, Tombstones tombstones,
                         uint64_t max_record_count) const override {
-    return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), tombstones,
-                                    max_record_count);
+    // A view takes time by its leaves, and most results need few.
+    for (uint64_t leaf_count = IndexPager::kPrefixLeafCount, end = 0;; leaf_count *= 4) {
+      const BlockRange prefix = GetResidentPrefix(segment, blocks, leaf_count);
+      const RangeEnd result =
+          blockstore::FindRangeEnd(GetView(segment, prefix), prefix, tombstones, max_record_count);
+      if (result.end < prefix.end || prefix.end == blocks.end ||
+          std::exchange(end, prefix.end) == prefix.end)
+        return result;
+    }
   }
   RecordBounds FindRecordBounds(SegmentId segment) const override {
-    RecordBounds bounds;
-    GetIndex(segment).VisitRuns(
-        {0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange blocks) {
-          bounds.has_records = true;
-          for (const PageLayer& layer : page.GetLayers()) {
-            bounds.highest_layer = std::max(bounds.highest_layer, layer.layer);
-            if (!layer.stored.IsEmpty())
-              bounds.end_block = std::max(bounds.end_block, blocks.begin + layer.stored.FindEnd());
-          }
-          return true;
-        });
-    return bounds;
+    return blockstore::FindRecordBounds(state_.GetReplica(segment));
   }
-  bool IsIndexResident(SegmentId, BlockRange) const override { return true; }
-  BlockRange GetIndexPrefix(SegmentId, BlockRange blocks) const override { return blocks; }
-  void LoadIndex(SegmentId, BlockRange, IndexCallback on_done) override {
-    log_.WaitDurable(
-        [on_done = std::move(on_done)](const Status&) mutable { on_done(IndexPin()); });
+  bool IsIndexResident(SegmentId segment, BlockRange blocks) const override {
+    return pager_.IsResident(segment, blocks);
   }
-  Status RequestIndex(SegmentId, BlockRange) override { return absl::OkStatus(); }
+  BlockRange GetIndexPrefix(SegmentId segment, BlockRange blocks) const override {
+    return pager_.GetPrefix(segment, blocks);
+  }
+  void LoadIndex(SegmentId segment, BlockRange blocks, IndexCallback on_done) override {
+    pager_.LoadIndex(segment, blocks, std::move(on_done));
+  }
+  Status RequestIndex(SegmentId segment, BlockRange blocks) override {
+    return pager_.RequestIndex(segment, blocks);
+  }
   std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
                                           Layer head_layer) const override {
-    return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks),
-                                  head_layer);
+    return blockstore::GetExtents(GetView(segment, blocks), GetLayers(segment), layer,
+                                  ClampRange(blocks), head_layer);
   }
   ChangedExtents CompareLayers(SegmentId segment, Layer base_layer, Layer layer,
                                BlockRange blocks) const override {
-    return blockstore::CompareLayers(GetIndex(segment), base_layer, layer, ClampRange(blocks));
+    blocks = GetResidentPrefix(segment, blocks);
+    return blockstore::CompareLayers(GetView(segment, blocks), base_layer, layer, blocks);
   }
   SnapshotUsage MeasureSnapshots(SegmentId segment, std::span<const Layer> layers,
                                  uint64_t first_block) const override {
-    return blockstore::MeasureSnapshots(GetIndex(segment), layers,
-                                        {first_block, kSegmentBlockLimit});
+    const BlockRange blocks = GetResidentPrefix(segment, {first_block, kSegmentBlockLimit});
+    return blockstore::MeasureSnapshots(GetView(segment, blocks), layers, blocks);
   }
 
  private:
-  const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
+  IndexView GetView(SegmentId segment, BlockRange blocks) const {
+    return pager_.GetView(segment, blocks);
+  }
+  BlockRange GetResidentPrefix(SegmentId segment, BlockRange blocks,
+                               uint64_t max_leaf_count = IndexPager::kPrefixLeafCount) const {
+    blocks = ClampRange(blocks);
+    const BlockRange prefix =
+        pager_.GetResidentPrefix(segment, pager_.GetPrefix(segment, blocks, max_leaf_count));
+    PETAL_CHECK(prefix.GetCount() > 0 || blocks.GetCount() == 0);
+    return prefix;
+  }
+
+  std::vector<Location> AllocateLeafBlocks(uint64_t count, uint64_t replaced_count) override {
+    return space_.AllocateLeafBlocks(count, replaced_count);
+  }
+  void CommitIndexRecord(ByteVector& record) override {
+    AppendRecord(record);
+    if (LoadStruct<RecordHeader>(record).type == RecordType::kStoreLeaves) space_.DrainFreeQueue();
+  }
+  void RemoveReplica(SegmentId segment) override {
+    checkpointer_.HandleReplicaDeletion(segment);
+    BeginRecord(record_, RecordType::kDeleteReplica, segment);
+    CommitRecord();
+  }
 
   // `stamp` is null for an Install.
   Status ReplaceRecords(SegmentId segment, const WriteStamp* stamp, BlockRange blocks,
@@ -373,14 +408,22 @@ class LoggedBlockStore final : public BlockStore {
 
   void CommitRecord() {
     if (!log_.GetHealth().ok()) return;
-    const ByteSpan record = FinishRecord(record_);
+    AppendRecord(record_);
+    pager_.HandleMutation(LoadStruct<RecordHeader>(record_).segment);
+  }
+
+  void AppendRecord(ByteVector& unfinished_record) {
+    const ByteSpan record = FinishRecord(unfinished_record);
     const bool is_applied = state_.Apply(record, space_.GetFreeQueue());
     PETAL_CHECK(is_applied);
+    // Reads of a failed store still settle leaves.
+    if (!log_.GetHealth().ok()) return;
     log_.AppendRecord(record);
     checkpointer_.Advance(record.size());
     if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
     UpdateLogReservation();
     discarder_.HandleMutation();
+    flusher_.HandleRecord();
   }
 
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
@@ -416,7 +459,9 @@ class LoggedBlockStore final : public BlockStore {
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;
+  mutable IndexPager pager_;  // A query settles leaves, which changes no answer.
   SpaceManager space_;
+  IndexFlusher flusher_;
   ByteVector record_;
   IndexCollector collector_;
   Timer reclaim_timer_;

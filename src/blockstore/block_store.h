@@ -44,6 +44,8 @@ struct BlockStoreOptions {
   // The index pages, counted once per layer, that one background step examines after SetLayers.
   uint64_t collection_slice_size = 256;
   Duration collection_interval = 1ms;
+  // The part of a block that a leaf of the index may take; at least 64.
+  uint64_t max_leaf_bytes = kBlockSize;
   // Defragmentation and discards run at full speed after this time without a request.
   Duration idle_time = 1s;
   // Free space is discarded once it has been unused for one to two times this.
@@ -120,6 +122,9 @@ class BlockStore {
   // From now on, the background also merges the layers of each layer group (see layer_groups.h),
   // and erases the tombstones of complete replicas that hide no data. Peers must tolerate that.
   virtual void EnableIndexCompaction() = 0;
+  // From now on, the store moves parts of its index to the device to keep its memory
+  // near `limit_bytes`, which raises the format version. See docs/block-index.md.
+  virtual void LimitIndexMemory(uint64_t limit_bytes) = 0;
   // From now on, the background discards free space, and rewrites scattered data, which raises the
   // format version.
   virtual void EnableDefragmentation() = 0;
@@ -159,12 +164,13 @@ class BlockStore {
   // Scans the replica's index in memory. The bounds may still include records that a mutation has
   // just removed, unless that was DeleteReplica.
   virtual RecordBounds FindRecordBounds(SegmentId segment) const = 0;
-  // Bytes of block data in all layers.
+  // Bytes of block data in all layers. Replaced data counts until its index has been read.
   virtual uint64_t GetUsedBytes(SegmentId segment) const = 0;
 
   // Mutations. Those that return a Status change nothing on failure: ResourceExhausted means that
-  // the device is full, and Unavailable that a retry will succeed once pending work is durable.
-  // The others succeed on a full device too, but may create a replica only if this returns true.
+  // the device is full, and Unavailable that a retry will succeed once pending work is durable, and
+  // the index is read. The others succeed on a full device too, but may create a replica only if
+  // this returns true.
   virtual bool HasSpaceForReplica(SegmentId segment) const = 0;
 
   // Stores whole blocks in stamp.layer. Sets progress.last and progress.acknowledged from `stamp`,

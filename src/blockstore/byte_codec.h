@@ -28,6 +28,17 @@ void AppendArray(ByteVector& output, std::span<const T> values) {
   AppendBytes(output, {reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(T)});
 }
 
+// LEB128.
+inline void AppendVarint(ByteVector& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(value | 0x80);
+  output.push_back(value);
+}
+
+// Appends value - previous as a zigzag varint.
+inline void AppendDifference(ByteVector& output, uint64_t previous, uint64_t value) {
+  AppendVarint(output, value >= previous ? (value - previous) * 2 : (previous - value) * 2 - 1);
+}
+
 // Parses untrusted bytes. A read past the end returns zeros or nothing, and clears IsValid.
 class ByteReader {
  public:
@@ -51,6 +62,21 @@ class ByteReader {
   T Read() {
     const ByteSpan bytes = ReadBytes(sizeof(T));
     return is_valid_ ? LoadStruct<T>(bytes) : T{};
+  }
+
+  uint64_t ReadVarint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const uint64_t byte = Read<uint8_t>();
+      value |= (byte & 0x7f) << shift;
+      if (byte < 0x80) break;
+    }
+    return value;
+  }
+
+  uint64_t ReadDifference(uint64_t previous) {
+    const uint64_t code = ReadVarint();
+    return code % 2 == 0 ? previous + code / 2 : previous - (code + 1) / 2;
   }
 
   template <typename T>

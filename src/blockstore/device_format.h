@@ -126,7 +126,16 @@ struct LogBlockHeader {
 
 static_assert(sizeof(LogBlockHeader) == kLogPayloadOffset);
 
-enum class CheckpointPhase : uint32_t { kIdle, kFirstReplica, kNextReplica, kChanges, kPages };
+// The last two need format version 3. kLeaves lies between kChanges and kPages.
+enum class CheckpointPhase : uint32_t {
+  kIdle,
+  kFirstReplica,
+  kNextReplica,
+  kChanges,
+  kPages,
+  kLeaves,
+  kLocations
+};
 
 // The last complete checkpoint, and the progress of the next one.
 struct CheckpointState {
@@ -134,10 +143,14 @@ struct CheckpointState {
   uint64_t image_end = 0;  // Image records from this position on belong to the next checkpoint.
   LogCursor next_replay_start;
   CheckpointPhase phase = CheckpointPhase::kIdle;
-  uint32_t next_page_index = 0;
+  uint32_t next_page_index = 0;  // A block in kLeaves, and a chunk in kLocations.
   SegmentId segment;
   uint32_t unsaved_change_count = 0;    // The leading changes of `segment` that have no image yet.
   Location last_overflow_location = 0;  // 0 if recovery needs no overflow block.
+
+  bool IsWithinReplica() const {
+    return phase >= CheckpointPhase::kChanges && phase != CheckpointPhase::kLocations;
+  }
 };
 
 // Ends a batch. Its block also holds the bytes of the log that do not fill a log block yet.

@@ -14,11 +14,17 @@ void MetadataScrubber::StartPass() {
 }
 
 Task<> MetadataScrubber::RunPass() {
-  const uint64_t earlier_error_count = error_count_;
+  const uint64_t earlier_error_count = GetErrorCount();
   co_await VerifySuperblocks();
   co_await VerifyCommitBlocks();
   co_await VerifyLog();
-  if (error_count_ == earlier_error_count) co_return;
+  const StoreState::ReplicaMap& replicas = store_.state.GetReplicas();
+  for (auto replica = replicas.begin(); replica != replicas.end();) {
+    const SegmentId segment = replica->first;
+    if (replica->second->leaves.GetEndBlock() > 0) co_await VerifyLeaves(segment);
+    replica = replicas.upper_bound(segment);
+  }
+  if (GetErrorCount() == earlier_error_count) co_return;
   while (NeedsCheckpoint() && log_.GetHealth().ok()) co_await Sleep(io_.loop, 1ms);
   Future<Status> durable(io_.loop);
   log_.WaitDurable(durable.GetSetter());
@@ -76,6 +82,31 @@ Task<> MetadataScrubber::VerifyLog() {
   ++error_count_;
   damaged_log_end_ = end_index * kLogPayloadSize;
   on_log_damage_();
+}
+
+Task<> MetadataScrubber::VerifyLeaves(SegmentId segment) {
+  const BlockBuffer buffer(1);
+  const auto find_leaf = [&](uint64_t block) {
+    const LeafDirectory& leaves = store_.state.GetReplica(segment).leaves;
+    return block < leaves.GetEndBlock() && log_.GetHealth().ok() ? leaves.FindLeaf(block)
+                                                                 : LeafEntry();
+  };
+  for (LeafEntry entry = find_leaf(0); entry.leaf != nullptr; entry = find_leaf(entry.blocks.end)) {
+    const LeafReference reference = {segment, entry.blocks.begin, entry.leaf->header.address};
+    if (!reference.address.IsStored() ||
+        !log_.FindPendingData(reference.address.locations[0]).empty())
+      continue;
+    bool is_intact = true;
+    for (size_t i = 0; i < kLeafCopyCount && is_intact; ++i) {
+      is_intact = co_await ReadLeafCopy(io_, reference, i, buffer.GetBlocks(0));
+    }
+    // The blocks of a leaf that was rewritten meanwhile may have been reused.
+    const Leaf* const leaf = find_leaf(reference.first_block).leaf;
+    if (is_intact || leaf == nullptr || leaf->header.address != reference.address) continue;
+    pager_.RewriteLeaf(segment, reference.first_block, /*is_damaged=*/true);
+    const Status status = co_await pager_.LoadBlocks(segment, entry.blocks);
+    if (!status.ok()) co_return;
+  }
 }
 
 }  // namespace petal::blockstore

@@ -1,21 +1,28 @@
 #pragma once
 
+#include "blockstore/index/index_pager.h"
 #include "blockstore/log/log_writer.h"
 
 namespace petal::blockstore {
 
 // Verifies the metadata that the next Open would read. The state in memory replaces what is
-// damaged: superblocks and commit blocks are rewritten, and a checkpoint supersedes the log.
+// damaged: superblocks and commit blocks are rewritten, and a checkpoint supersedes the log. It
+// also verifies the leaves of the index, and rewrites each that has a damaged copy.
 class MetadataScrubber {
  public:
   // `on_log_damage` runs when NeedsCheckpoint becomes true.
-  MetadataScrubber(DeviceIo io, const RecoveredStore& store, LogWriter& log, Callback on_log_damage)
-      : io_(io), store_(store), log_(log), on_log_damage_(std::move(on_log_damage)) {}
+  MetadataScrubber(DeviceIo io, const RecoveredStore& store, LogWriter& log, IndexPager& pager,
+                   Callback on_log_damage)
+      : io_(io),
+        store_(store),
+        log_(log),
+        pager_(pager),
+        on_log_damage_(std::move(on_log_damage)) {}
 
   // Does nothing while a pass runs. A pass ends once its repairs are durable.
   void StartPass();
   bool IsRunning() const { return tasks_.GetTaskCount() != 0; }
-  uint64_t GetErrorCount() const { return error_count_; }
+  uint64_t GetErrorCount() const { return error_count_ + pager_.GetRepairCount(); }
   // Returns whether recovery could need a log block that a pass has not found intact.
   bool NeedsCheckpoint() const {
     return log_.GetCheckpointState().replay_start.position < damaged_log_end_;
@@ -26,10 +33,12 @@ class MetadataScrubber {
   Task<> VerifySuperblocks();
   Task<> VerifyCommitBlocks();
   Task<> VerifyLog();
+  Task<> VerifyLeaves(SegmentId segment);
 
   const DeviceIo io_;
   const RecoveredStore& store_;
   LogWriter& log_;
+  IndexPager& pager_;
   Callback on_log_damage_;
   uint64_t damaged_log_end_ = 0;
   uint64_t error_count_ = 0;

@@ -3,17 +3,19 @@
 #include <numeric>
 
 #include "blockstore/run_in_parallel.h"
+#include "protocol/geometry.h"
 
 namespace petal::blockstore {
 namespace {
 
 uint64_t GetReplicaImageSize(const Replica& replica) {
   constexpr uint64_t kFixedSize = 109;  // A kReplicaImage and an empty kPagesImage.
+  constexpr uint64_t kLeavesImageSize = sizeof(RecordHeader) + 2;
   constexpr uint64_t kGapSize = 33;
   constexpr uint64_t kDeltaCursorSize = 20;
   const std::optional<Gap>& gap = replica.progress.gap;
-  return kFixedSize + (gap ? kGapSize : 0) +
-         (gap && gap->delta_cursor != 0 ? kDeltaCursorSize : 0) +
+  return kFixedSize + (replica.leaves.GetEndBlock() > 0 ? kLeavesImageSize : 0) +
+         (gap ? kGapSize : 0) + (gap && gap->delta_cursor != 0 ? kDeltaCursorSize : 0) +
          replica.layers.snapshots.size() * sizeof(Layer) +
          (replica.changes.empty() ? 0 : sizeof(RecordHeader)) +
          replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
@@ -23,10 +25,26 @@ std::vector<IndexRecord> ReadIndexRecords(ByteReader& reader) {
   return reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));
 }
 
+bool ApplyLeaves(ByteReader& reader, Replica& replica) {
+  const uint64_t former_end = replica.leaves.GetEndBlock();
+  if (!replica.leaves.ApplyLeaves(reader)) return false;
+  if (replica.leaves.GetEndBlock() > former_end && replica.index.GetEncodedSize() > 0) {
+    FreeQueue moved_entries;
+    replica.index.Erase({former_end, replica.leaves.GetEndBlock()}, {}, moved_entries);
+  }
+  return true;
+}
+
+// The other types come from the background, which also works on the leaves of deleted replicas.
+bool CreatesReplica(RecordType type) {
+  return type <= RecordType::kSetLayers || type == RecordType::kWriteRecords;
+}
+
 // The other types leave the index and the layers alone, or, as kReplicaImage, replace them whole.
 bool DependsOnDeferredWrites(RecordType type) {
   return type != RecordType::kWrite && type != RecordType::kSetProgress &&
-         type != RecordType::kReplicaImage && type != RecordType::kChangesImage;
+         type != RecordType::kReplicaImage && type != RecordType::kChangesImage &&
+         type != RecordType::kPatchLeaf;
 }
 
 // A stable radix sort.
@@ -53,6 +71,28 @@ const Replica& StoreState::GetReplica(SegmentId segment) const {
   return replica == replica_lookup_.end() ? empty_replica_ : *replica->second;
 }
 
+uint64_t StoreState::EstimateMemorySize() const {
+  // A Leaf, and its slot in the directory.
+  constexpr uint64_t kLeafMemorySize = 80;
+  return EstimateLoggedMemorySize() + change_count_ * sizeof(Change) +
+         replicas_.size() * sizeof(Replica) + leaf_totals_.leaf_count * kLeafMemorySize +
+         paged_locations_.GetSize();
+}
+
+void StoreState::ApplyLocationChanges(ByteSpan record, FreeQueue& freed) {
+  ByteReader reader(record);
+  ReadLocationChanges(reader.Read<RecordHeader>().type, reader, freed);
+}
+
+void StoreState::ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed) {
+  if (type == RecordType::kStoreLeaves) {
+    reader.ReadBytes(reader.Read<uint32_t>() * sizeof(IndexRecord));
+  } else if (type != RecordType::kPatchLeaf) {
+    return;
+  }
+  paged_locations_.ApplyChanges(reader, freed);
+}
+
 bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   ByteReader reader(record);
   const auto header = reader.Read<RecordHeader>();
@@ -60,6 +100,9 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
     properties_ = AsStringView(reader.ReadBytes(reader.GetRemainingSize()));
     return true;
   }
+  if (header.type == RecordType::kLocationsImage)
+    return paged_locations_.DecodeChunk(reader) && reader.IsValid();
+  ReadLocationChanges(header.type, reader, freed);
 
   const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
   if (is_new) position->second = (replicas_[header.segment] = std::make_unique<Replica>()).get();
@@ -94,7 +137,8 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
   if (segment.disk == kReservedDiskId) {
     reserved_block_count_ += sign * replica.index.GetDataBlockCount();
   }
-  page_layer_count_ += sign * replica.index.GetPageLayerCount();
+  unpaged_memory_size_ += sign * replica.index.EstimateMemorySize();
+  leaf_totals_.Add(replica.leaves.GetTotals(), sign);
   change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }
@@ -110,17 +154,56 @@ void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
 void StoreState::ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records,
                               Replica& replica, FreeQueue& freed) {
   mutation.has_gap = !replica.progress.IsComplete();
+  const uint64_t paged_end = replica.leaves.GetEndBlock();
+  PendingMutation unpaged_part;
+  if (mutation.blocks.begin < paged_end) {
+    PendingMutation pending = {
+        mutation, {records.begin(), records.end()}, replica.layers, ++mutation_sequence_};
+    if (mutation.type == RecordType::kWrite && mutation.blocks.end <= paged_end)
+      return replica.leaves.AddPendingMutation(std::move(pending));
+    replica.leaves.AddPendingMutation(pending.Clip({0, paged_end}));
+    if (mutation.blocks.end <= paged_end) return;
+    unpaged_part = pending.Clip({paged_end, kSegmentBlockLimit});
+    mutation = unpaged_part.mutation;
+    records = unpaged_part.records;
+  }
   if (is_replaying_ && mutation.type == RecordType::kWrite) {
     replica.deferred_writes.insert(replica.deferred_writes.end(), records.begin(), records.end());
   } else {
-    ApplyMutation(mutation, records, replica.layers, replica.index, freed);
+    ApplyMutation(WidenCompaction(mutation, {paged_end, kSegmentBlockLimit}), records,
+                  replica.layers, replica.index, freed);
   }
+}
+
+// Each stripe is a mutation of its own, which leaves the leaves between them alone.
+void StoreState::ApplyRelocation(std::span<const IndexRecord> records, Replica& replica,
+                                 FreeQueue& freed) {
+  while (!records.empty()) {
+    const auto end = std::ranges::find_if(records, [&](const IndexRecord& record) {
+      return record.block / kStripeBlocks != records.front().block / kStripeBlocks;
+    });
+    const std::span<const IndexRecord> stripe = {records.begin(), end};
+    const auto [first, last] = std::ranges::minmax(stripe, {}, &IndexRecord::block);
+    ApplyToIndex({RecordType::kRelocate, {first.block, last.block + uint64_t{1}}}, stripe, replica,
+                 freed);
+    records = {end, records.end()};
+  }
+}
+
+void StoreState::ClearReplica(Replica& replica, FreeQueue& freed) {
+  replica.progress = {};
+  replica.layers = {};
+  replica.changes.clear();
+  replica.is_deleted = true;
+  replica.leaves.ClearSummaries();
+  ApplyToIndex({RecordType::kDeleteReplica, {0, kSegmentBlockLimit}}, {}, replica, freed);
 }
 
 // Recovery applies mutations to replicas whose images are still to come. Their effect on such a
 // part may be wrong, and the image then replaces that part whole.
 bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica,
                                 FreeQueue& freed) {
+  if (CreatesReplica(type)) replica.is_deleted = false;
   switch (type) {
     case RecordType::kWrite:
     case RecordType::kZero:
@@ -145,7 +228,7 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
       return true;
     }
     case RecordType::kRelocate:
-      ApplyToIndex({type, {0, kSegmentBlockLimit}}, ReadIndexRecords(reader), replica, freed);
+      ApplyRelocation(ReadIndexRecords(reader), replica, freed);
       return true;
     case RecordType::kReplicaImage:
       replica = Replica{ReadProgress(reader), ReadLayers(reader)};
@@ -158,6 +241,16 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
       return true;
     case RecordType::kPagesImage:
       return replica.index.DecodePages(reader, freed);
+    case RecordType::kClearReplica:
+      ClearReplica(replica, freed);
+      return true;
+    case RecordType::kPatchLeaf:
+      return replica.leaves.ApplyLeafPatch(reader);
+    case RecordType::kLeavesImage:
+      replica.is_deleted = reader.Read<uint8_t>() != 0;
+      [[fallthrough]];
+    case RecordType::kStoreLeaves:
+      return ApplyLeaves(reader, replica);
     default:
       return false;
   }

@@ -82,7 +82,7 @@ using IndexPin = std::shared_ptr<const BlockRange>;
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Space for block data.
-  // Block data, and log_overflow_bytes.
+  // Block data, log_overflow_bytes and index_bytes.
   uint64_t used_bytes = 0;
   // The part of the capacity that is reserved for metadata that exceeds the log's ring.
   uint64_t log_overflow_bytes = 0;
@@ -94,6 +94,11 @@ struct StoreUsage {
   uint64_t change_log_budget_bytes = 0;
   // An estimate of the memory that the index and the change logs take.
   uint64_t memory_bytes = 0;
+  // The same for the cached leaves of the index.
+  uint64_t cache_bytes = 0;
+  // The blocks that hold leaves of the index, and the reads of leaves since the store was opened.
+  uint64_t index_bytes = 0;
+  uint64_t index_read_count = 0;
 };
 
 }  // namespace petal

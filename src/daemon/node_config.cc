@@ -146,6 +146,7 @@ StatusOr<StorageConfig> LoadStorageConfig(const std::filesystem::path& path) {
   if (config.address.port + config.thread_count - 1 > kMaxPort) {
     reader.Reject("address", "the last thread's port would exceed 65535; use a lower port");
   }
+  reader.ReadSize("index_memory", config.index_memory_bytes);
   uint32_t operations_per_second = 0;
   reader.Read("rate_limit.operations_per_second", operations_per_second);
   config.rate_limit.operations_per_second = operations_per_second;

@@ -51,6 +51,8 @@ struct StorageConfig {
   std::vector<DeviceConfig> devices;
   DeviceFileConfig device_files;
   DeviceRateLimit rate_limit;
+  // See MemoryBudget::target_bytes.
+  uint64_t index_memory_bytes = 14 * kGiB;
   std::string metrics_address = "127.0.0.1:7391";
   // For the list of added devices. LoadStorageConfig chooses the default.
   std::filesystem::path state_directory;

@@ -13,10 +13,11 @@ namespace petal {
 namespace {
 
 // Leaves a quarter of the memory, at most 2 GiB, for buffers and the operating system.
-std::shared_ptr<MemoryBudget> GetProcessMemoryBudget() {
-  static const auto kBudget = [] {
+std::shared_ptr<MemoryBudget> GetProcessMemoryBudget(uint64_t index_memory_bytes) {
+  static const auto kBudget = [index_memory_bytes] {
     const uint64_t limit = GetMemoryLimit();
-    return std::make_shared<MemoryBudget>(limit - std::min(limit / 4, 2 * kGiB));
+    return std::make_shared<MemoryBudget>(limit - std::min(limit / 4, 2 * kGiB),
+                                          index_memory_bytes);
   }();
   return kBudget;
 }
@@ -52,7 +53,7 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.cluster = daemon.cluster;
   options.name = config.name;
   options.rack = config.rack;
-  options.memory_budget = GetProcessMemoryBudget();
+  options.memory_budget = GetProcessMemoryBudget(config.index_memory_bytes);
   options.address = config.address.Format(thread_index);
   options.first_thread_address = config.address.Format();
   // A blank device may have the path of one that another thread is still opening.

@@ -122,7 +122,13 @@ void LocalStore::DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch) 
   }
 }
 
+void LocalStore::LimitIndexMemory() {
+  is_index_memory_limited_ = true;
+  GetBlocks().LimitIndexMemory(memory_.UpdateTarget(GetBlocks().GetUsage().capacity_bytes));
+}
+
 void LocalStore::Sweep(Epoch epoch) {
+  if (is_index_memory_limited_) LimitIndexMemory();
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (!GetHealth().ok()) return;
   properties_.RaiseHighestEpoch(epoch);

@@ -59,6 +59,8 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
   void Sweep(Epoch epoch);
+  // From now on, the index stays within its part of the MemoryBudget. Needs kFeatureLevelV06.
+  void LimitIndexMemory();
   // Trims the change logs if fast writes make them exceed their budget before a sweep.
   void TrimChangesIfScarce();
   // The change logs exceed their budget.
@@ -120,6 +122,7 @@ class LocalStore final : private FairScheduler::Backend {
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
   IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
+  bool is_index_memory_limited_ = false;
   MemoryShare memory_{context_.options.memory_budget};
   SegmentActivity activity_;
   SpaceQuota quota_{*device_.store, memory_, context_.request_heartbeat};

@@ -22,11 +22,18 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
             store.GetHealth().ok());
   add_gauge("storage_queued_requests", "Requests that wait for their turn at the device.",
             store.GetLoadMeter().GetQueuedCount());
-  add_gauge("storage_used_bytes", "Block data and log overflow on the device.", usage.used_bytes);
+  add_gauge("storage_used_bytes", "Block data, index leaves and log overflow on the device.",
+            usage.used_bytes);
   add_gauge("storage_log_overflow_bytes", "Space reserved for metadata that exceeds the log.",
             usage.log_overflow_bytes);
   add_gauge("storage_metadata_bytes", "Size of the index and the change logs on the device.",
             usage.metadata_used_bytes);
+  add_gauge("storage_index_bytes", "Space that leaves of the index take on the device.",
+            usage.index_bytes);
+  add_gauge("storage_index_memory_bytes", "Estimated memory of the device's index.",
+            usage.memory_bytes + usage.cache_bytes);
+  add_counter("storage_index_reads_total", "Reads of index leaves that were not in memory.",
+              usage.index_read_count);
   add_gauge("storage_capacity_bytes", "Space for block data on the device.", usage.capacity_bytes);
   add_counter("storage_repair_bytes_total", "Bytes copied to the device from other servers.",
               store.GetRepairBytes());

@@ -70,6 +70,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
   for (const auto& store : stores_) {
     if (store->GetId() == 0) continue;
     store->GetBlocks().EnableIndexCompaction();
+    if (update.feature_level() >= kFeatureLevelV06) store->LimitIndexMemory();
     store->GetBlocks().EnableDefragmentation();
     if (update.feature_level() >= kFeatureLevelV06) store->AllowIntentLog();
     const auto is_stored = [&](const pb::DiskLayers& disk) {

@@ -90,6 +90,18 @@ IndexEntry BlockIndex::Put(uint64_t block, Layer layer, IndexEntry entry) {
   return entry;
 }
 
+void BlockIndex::PutEntries(uint64_t first_block, Layer layer, ByteSpan entries) {
+  UpdatePage(first_block / kPageBlockCount, [&](IndexPage& page) {
+    page.PutEntries(first_block % kPageBlockCount, layer, entries);
+  });
+}
+
+void BlockIndex::PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed) {
+  UpdatePages(blocks, true, [&](IndexPage& page, const BlockMask& mask) {
+    page.PutTombstones(mask, layer, freed);
+  });
+}
+
 void BlockIndex::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
                        FreeQueue& freed) {
   while (!records.empty()) {

@@ -18,26 +18,27 @@ inline BlockRange IntersectRanges(BlockRange left, BlockRange right) {
   return {begin, std::max(begin, std::min(left.end, right.end))};
 }
 
-// The records of one replica. Block ranges must end at or below kSegmentBlockLimit. Mutators pass
-// the entries that they remove to `freed`, and take time by the pages that exist in their range.
+inline bool AreOverlapping(BlockRange left, BlockRange right) {
+  return std::max(left.begin, right.begin) < std::min(left.end, right.end);
+}
+
+inline bool ContainsRange(BlockRange outer, BlockRange inner) {
+  return outer.begin <= inner.begin && inner.begin <= inner.end && inner.end <= outer.end;
+}
+
+// Records of one replica, in memory. Block ranges must end at or below kSegmentBlockLimit. Mutators
+// pass the entries that they remove to `freed`, and take time by the pages that exist in their
+// range.
 class BlockIndex {
  public:
   uint64_t GetDataBlockCount() const { return data_block_count_; }
   // The size of all pages in EncodePages' output.
   uint64_t GetEncodedSize() const { return encoded_size_; }
-  uint64_t GetPageLayerCount() const { return page_layer_count_; }
+  // The factors follow from journal/index-memory.md.
+  uint64_t EstimateMemorySize() const { return encoded_size_ * 9 / 8 + page_layer_count_ * 300; }
 
   // Returns the part of `blocks` in the page that starts at `first_block`.
   static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);
-
-  // See IndexView::VisitDistinctPages.
-  template <typename Function>
-  void VisitDistinctPages(BlockRange blocks, Function function) const {
-    for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
-      const uint64_t first_block = GetFirstPageBlock(run, blocks);
-      function(run->second.page, first_block, GetPageMask(first_block, blocks));
-    }
-  }
 
   // Calls `function(page, run_blocks)` for each run of identical pages in `blocks`, ascending,
   // until it returns false, and returns false in that case. `run_blocks` is the run's part of
@@ -52,18 +53,17 @@ class BlockIndex {
     return true;
   }
 
-  // Calls `function(page, first_block)` for the pages with data among the next `max_run_count` runs
-  // from `first_block` on. Returns the block to continue at, or kSegmentBlockLimit.
+  // Calls `function(std::span<const IndexEntry>)` for all records other than tombstones.
   template <typename Function>
-  uint64_t VisitDataPages(uint64_t first_block, uint64_t max_run_count, Function function) const {
-    auto run = FindRun({first_block, kSegmentBlockLimit});
-    for (; run != runs_.end() && max_run_count > 0; ++run, --max_run_count) {
-      if (run->second.page.GetDataBlockCount() > 0)
-        function(run->second.page, GetBlocks(run).begin);
+  void ForEachEntryChunk(Function function) const {
+    for (const auto& [page_index, run] : runs_) {
+      for (const PageLayer& layer : run.page.GetLayers()) layer.entries.ForEachChunk(function);
     }
-    return run == runs_.end() ? kSegmentBlockLimit : GetBlocks(run).begin;
   }
 
+  // See IndexPage::PutEntries. The blocks must lie within one page.
+  void PutEntries(uint64_t first_block, Layer layer, ByteSpan entries);
+  void PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed);
   // Replaces one record and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint64_t block, Layer layer, IndexEntry entry);
   // Stores `records` in order, and erases the records that they hide. Adjacent ones of the same
@@ -104,9 +104,6 @@ class BlockIndex {
 
   static BlockRange GetBlocks(RunMap::const_iterator run) {
     return {run->first * kPageBlockCount, (run->first + run->second.page_count) * kPageBlockCount};
-  }
-  static uint64_t GetFirstPageBlock(RunMap::const_iterator run, BlockRange blocks) {
-    return std::max(GetBlocks(run).begin, blocks.begin - blocks.begin % kPageBlockCount);
   }
   static uint64_t GetRunSize(const IndexPage& page);
 

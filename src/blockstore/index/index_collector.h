@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "blockstore/store_state.h"
+#include "blockstore/index/index_pager.h"
 #include "runtime/event_loop.h"
 
 namespace petal::blockstore {
@@ -16,7 +16,7 @@ class IndexCollector {
 
   // A slice has about `slice_size` page layers. Examines every replica that ever had a snapshot,
   // because a crash may have interrupted its collection.
-  IndexCollector(EventLoop& loop, const StoreState& state, uint64_t slice_size,
+  IndexCollector(EventLoop& loop, const StoreState& state, IndexPager& pager, uint64_t slice_size,
                  Duration slice_interval, CollectFunction collect);
 
   // See BlockStore::EnableIndexCompaction.
@@ -34,16 +34,24 @@ class IndexCollector {
   };
 
   void ScheduleSlice();
-  void CollectSlice();
+  Task<> CollectSlice();
+  // These return the block to continue at.
+  Task<uint64_t> CollectLeaves(SegmentId segment, uint64_t first_block);
+  uint64_t CollectPages(SegmentId segment, const BlockIndex& index, BlockRange blocks,
+                        uint64_t max_page_layer_count);
 
+  EventLoop& loop_;
   const StoreState& state_;
+  IndexPager& pager_;
   const uint64_t slice_size_;
   const Duration slice_interval_;
   CollectFunction collect_;
   bool is_compaction_enabled_ = false;
   std::map<SegmentId, Pass> passes_;
   SegmentId last_segment_;
+  bool is_collecting_ = false;
   Timer timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace petal::blockstore

@@ -42,6 +42,14 @@ void InstallRecords(const IndexMutation& mutation, std::vector<IndexRecord> reco
 
 }  // namespace
 
+IndexMutation WidenCompaction(IndexMutation mutation, BlockRange index_blocks) {
+  if (mutation.type != RecordType::kCompact) return mutation;
+  BlockRange& blocks = mutation.blocks;
+  if (blocks.begin == index_blocks.begin) blocks.begin = GetPageStart(blocks.begin);
+  if (blocks.end == index_blocks.end) blocks.end = GetPageStart(blocks.end + kPageBlockCount - 1);
+  return mutation;
+}
+
 void ApplyMutation(const IndexMutation& mutation, std::span<const IndexRecord> records,
                    const LayerSet& live_layers, BlockIndex& index, FreeQueue& freed) {
   const BlockRange blocks = mutation.blocks;

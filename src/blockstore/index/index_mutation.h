@@ -18,6 +18,10 @@ struct IndexMutation {
   bool has_gap = false;
 };
 
+// Only whole pages are compacted. So where a kCompact reaches the edge of `index_blocks`, beyond
+// which an index has no records, this extends it to the edge of the page.
+IndexMutation WidenCompaction(IndexMutation mutation, BlockRange index_blocks);
+
 // `records` must lie within mutation.blocks. Passes the entries that it removes to `freed`.
 void ApplyMutation(const IndexMutation& mutation, std::span<const IndexRecord> records,
                    const LayerSet& live_layers, BlockIndex& index, FreeQueue& freed);

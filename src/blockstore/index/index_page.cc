@@ -146,6 +146,25 @@ IndexEntry IndexPage::Put(uint32_t offset, Layer layer, IndexEntry entry) {
   return former;
 }
 
+void IndexPage::PutEntries(uint32_t first_offset, Layer layer, ByteSpan entries) {
+  const uint32_t count = entries.size() / sizeof(IndexEntry);
+  const auto get_entry = [entries](uint32_t index) {
+    return LoadStruct<IndexEntry>(entries.subspan(index * sizeof(IndexEntry)));
+  };
+  layer_bounds_.clear();
+  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+    if (!page_layer.entries.IsEmpty() || !page_layer.tombstones.IsEmpty()) {
+      for (uint32_t i = 0; i < count; ++i) PutRecord(page_layer, first_offset + i, get_entry(i));
+      return;
+    }
+    page_layer.stored = BlockMask::MakeRange(first_offset, first_offset + count);
+    page_layer.entries = EntryArray(entries);
+    uint32_t data_block_count = 0;
+    for (uint32_t i = 0; i < count; ++i) data_block_count += get_entry(i).HasData() ? 1 : 0;
+    page_layer.data_block_count = data_block_count;
+  });
+}
+
 void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
                       FreeQueue& freed) {
   const Layer layer = records.front().layer;

@@ -52,6 +52,22 @@ class IndexView {
     });
   }
 
+  // Calls `function(page, page_blocks)` for the pages with data among the first `max_run_count`
+  // runs in `blocks`. Returns the block to continue at.
+  template <typename Function>
+  uint64_t VisitDataPages(BlockRange blocks, uint64_t max_run_count, Function function) const {
+    uint64_t end = blocks.end;
+    VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+      if (max_run_count-- == 0) {
+        end = run_blocks.begin;
+        return false;
+      }
+      if (page.GetDataBlockCount() > 0) function(page, run_blocks);
+      return true;
+    });
+    return end;
+  }
+
  private:
   struct Part {
     const BlockIndex* index = nullptr;

@@ -29,6 +29,10 @@ void Checkpointer::AppendImages(uint64_t byte_count) {
       SaveChanges();
     } else if (checkpoint_.phase == CheckpointPhase::kPages) {
       SavePages();
+    } else if (checkpoint_.phase == CheckpointPhase::kLeaves) {
+      SaveLeaves();
+    } else if (checkpoint_.phase == CheckpointPhase::kLocations) {
+      SaveLocations();
     } else {
       SaveNextReplica();
     }
@@ -42,7 +46,7 @@ void Checkpointer::HandleChangesRemoval(SegmentId segment, uint64_t count) {
 }
 
 void Checkpointer::HandleReplicaDeletion(SegmentId segment) {
-  if (checkpoint_.phase < CheckpointPhase::kChanges || checkpoint_.segment != segment) return;
+  if (!checkpoint_.IsWithinReplica() || checkpoint_.segment != segment) return;
   MarkCovered("blockstore.replica_deleted_during_image");
   checkpoint_.phase = CheckpointPhase::kNextReplica;
 }
@@ -63,13 +67,9 @@ void Checkpointer::SaveNextReplica() {
                         ? replicas.begin()
                         : replicas.upper_bound(checkpoint_.segment);
   if (next == replicas.end()) {
-    MarkCovered("blockstore.checkpoint_finished");
-    checkpoint_ = {.replay_start = checkpoint_.next_replay_start,
-                   .image_end = log_.GetEnd().position};
-    // Later records may need the log space that this batch frees.
-    log_.RequireBatch(log_.GetOpenBatchNumber());
-    log_.SealBatch();
-    return;
+    checkpoint_.phase = CheckpointPhase::kLocations;
+    checkpoint_.next_page_index = 0;
+    return SaveLocations();
   }
   const Replica& replica = *next->second;
   checkpoint_.phase = CheckpointPhase::kChanges;
@@ -88,13 +88,46 @@ void Checkpointer::SaveChanges() {
   const std::deque<Change>& changes = state_.GetReplica(checkpoint_.segment).changes;
   uint32_t& count = checkpoint_.unsaved_change_count;
   if (count == 0) {
-    checkpoint_.phase = CheckpointPhase::kPages;
+    checkpoint_.phase = state_.GetReplica(checkpoint_.segment).leaves.GetEndBlock() > 0
+                            ? CheckpointPhase::kLeaves
+                            : CheckpointPhase::kPages;
     return;
   }
   BeginRecord(record_, RecordType::kChangesImage, checkpoint_.segment);
   do {
     AppendChange(record_, changes[--count]);
   } while (count > 0 && record_.size() < image_record_size_);
+  AppendImage();
+}
+
+void Checkpointer::SaveLeaves() {
+  const Replica& replica = state_.GetReplica(checkpoint_.segment);
+  BeginRecord(record_, RecordType::kLeavesImage, checkpoint_.segment);
+  AppendValues(record_, uint8_t{replica.is_deleted});
+  const uint64_t end_block =
+      replica.leaves.EncodeImage(checkpoint_.next_page_index, image_record_size_, record_);
+  const bool is_finished = end_block == replica.leaves.GetEndBlock();
+  checkpoint_.next_page_index = is_finished ? 0 : end_block;
+  if (is_finished) checkpoint_.phase = CheckpointPhase::kPages;
+  AppendImage();
+}
+
+// They come last, because replay may skip the images of any replica.
+void Checkpointer::SaveLocations() {
+  const std::optional<uint32_t> index =
+      state_.GetPagedLocations().FindChunk(checkpoint_.next_page_index);
+  if (!index.has_value()) {
+    MarkCovered("blockstore.checkpoint_finished");
+    checkpoint_ = {.replay_start = checkpoint_.next_replay_start,
+                   .image_end = log_.GetEnd().position};
+    // Later records may need the log space that this batch frees.
+    log_.RequireBatch(log_.GetOpenBatchNumber());
+    log_.SealBatch();
+    return;
+  }
+  BeginRecord(record_, RecordType::kLocationsImage, {});
+  state_.GetPagedLocations().EncodeChunk(*index, record_);
+  checkpoint_.next_page_index = *index + 1;
   AppendImage();
 }
 

@@ -36,7 +36,10 @@ class Checkpointer {
   void StartCheckpoint();
   void SaveNextReplica();
   void SaveChanges();
+  void SaveLeaves();
   void SavePages();
+  // Ends the checkpoint after the last one.
+  void SaveLocations();
   void AppendImage();
 
   const StoreState& state_;

@@ -127,6 +127,10 @@ void ListDataReferences(ByteSpan record, std::vector<DataReference>& references)
     for (uint64_t block = reader.Read<BlockRange>().begin; reader.GetRemainingSize() > 0; ++block) {
       add_reference(block, reader.Read<IndexEntry>());
     }
+  } else if (header.type == RecordType::kStoreLeaves) {
+    for (const IndexRecord& leaf : reader.ReadArray<IndexRecord>(reader.Read<uint32_t>())) {
+      add_reference(leaf.block, leaf.entry);
+    }
   } else if (header.type == RecordType::kInstall || header.type == RecordType::kRelocate ||
              header.type == RecordType::kWriteRecords) {
     if (header.type == RecordType::kWriteRecords) ReadStamp(reader);

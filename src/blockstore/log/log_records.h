@@ -25,6 +25,12 @@ enum class RecordType : uint32_t {
   kRelocate = 13,  // IndexRecords that replace records with the same data.
   // Since format version 3.
   kWriteRecords = 14,  // WriteStamp, and the body of a kInstall.
+  // An array of the IndexRecords of the blocks that it writes, LocationChanges, and leaves.
+  kStoreLeaves = 20,
+  kPatchLeaf = 21,       // LocationChanges, and see LeafDirectory::EncodeLeafPatch.
+  kClearReplica = 22,    // Empty. Deletes a replica that has leaves, but keeps those.
+  kLeavesImage = 23,     // uint8_t is_deleted, and see LeafDirectory::EncodeImage.
+  kLocationsImage = 24,  // See LocationSet::EncodeChunk.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.
@@ -39,7 +45,8 @@ struct RecordHeader {
   SegmentId segment;
 
   bool IsImage() const {
-    return type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage;
+    return (type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage) ||
+           type == RecordType::kLeavesImage || type == RecordType::kLocationsImage;
   }
 };
 

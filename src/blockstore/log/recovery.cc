@@ -222,9 +222,10 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
         (header.type != RecordType::kReplicaImage || header.segment != start.segment)) {
       return false;
     }
-    if (!filter.IsNeeded(position, header)) return true;
-    freed.Clear();
-    return store.state.Apply(record, freed);
+    freed.Drain([](Location) {});
+    if (filter.IsNeeded(position, header)) return store.state.Apply(record, freed);
+    store.state.ApplyLocationChanges(record, freed);
+    return true;
   };
   // The index takes about as much memory as the log of its checkpoint.
   const uint64_t index_size = std::min(checkpoint.image_end - checkpoint.replay_start.position,
@@ -238,7 +239,10 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
 }
 
 bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& state) {
-  if (checkpoint.phase < CheckpointPhase::kChanges) return true;
+  if (!checkpoint.IsWithinReplica()) return true;
+  if (checkpoint.phase == CheckpointPhase::kLeaves) {
+    return checkpoint.next_page_index < state.GetReplica(checkpoint.segment).leaves.GetEndBlock();
+  }
   return checkpoint.phase <= CheckpointPhase::kPages &&
          state.GetReplicas().contains(checkpoint.segment) &&
          checkpoint.unsaved_change_count <= state.GetReplica(checkpoint.segment).changes.size() &&
@@ -248,21 +252,22 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
 // Returns nullopt if a location is outside the data area or is used twice.
 std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t thread_count) {
   const Superblock& superblock = store.superblock;
-  std::vector<const BlockIndex*> indexes;
+  std::vector<const Replica*> replicas;
   for (const auto& [segment, replica] : store.state.GetReplicas())
-    indexes.push_back(&replica->index);
+    replicas.push_back(replica.get());
   std::deque<FreeSpaceBuilder> builders;
   while (builders.size() < thread_count) {
     builders.emplace_back(superblock.GetFirstDataLocation(), superblock.block_count);
   }
-  RunInParallel(thread_count, indexes.size(), [&](size_t thread_index, size_t index) {
-    const auto add_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
-      for (const PageLayer& layer : page.GetLayers()) {
-        layer.entries.ForEachChunk([&](auto entries) { builders[thread_index].AddUsed(entries); });
-      }
-    };
-    indexes[index]->VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
+  RunInParallel(thread_count, replicas.size(), [&](size_t thread_index, size_t index) {
+    FreeSpaceBuilder& builder = builders[thread_index];
+    replicas[index]->index.ForEachEntryChunk([&](auto entries) { builder.AddUsed(entries); });
+    for (const PendingMutation& pending : replicas[index]->leaves.GetPendingMutations()) {
+      for (const IndexRecord& record : pending.records) builder.AddUsed({&record.entry, 1});
+    }
   });
+  store.state.GetPagedLocations().ForEachGroup(
+      [&](uint64_t group_index, uint64_t bits) { builders[0].AddUsedGroup(group_index, bits); });
   for (const LogLayout::OverflowBlock& block : store.log_layout.GetOverflowBlocks()) {
     const IndexEntry entry = {block.location};
     builders[0].AddUsed({&entry, 1});

@@ -44,9 +44,13 @@ Task<ImageStart> FindReplayStart(DeviceIo io, const LogLayout& layout,
 bool ReplayFilter::IsNeeded(uint64_t position, const RecordHeader& header) {
   if (header.type == RecordType::kSetProperties) return true;
   const bool follows_checkpoint = position >= image_end_;
-  if (header.type == RecordType::kReplicaImage) {
-    (follows_checkpoint ? unfinished_cursor_ : complete_cursor_) = header.segment;
+  std::optional<SegmentId>& cursor = follows_checkpoint ? unfinished_cursor_ : complete_cursor_;
+  if (header.type == RecordType::kLocationsImage) {
+    // The walk has passed every segment.
+    cursor = SegmentId{kReservedDiskId, UINT32_MAX};
+    return true;
   }
+  if (header.type == RecordType::kReplicaImage) cursor = header.segment;
   if (header.segment < first_segment_) return header.segment <= unfinished_cursor_;
   return follows_checkpoint ? !header.IsImage() : header.segment <= complete_cursor_;
 }

@@ -13,9 +13,11 @@ namespace {
 constexpr size_t kMaxReadDepth = 32;
 
 // Compaction may have changed the layer of the record since the move was planned.
-std::optional<Layer> FindLayer(const BlockIndex& index, const BlockMove& move) {
+std::optional<Layer> FindLayer(IndexPager& pager, const BlockMove& move) {
   std::optional<Layer> found;
-  VisitRecords(index, {move.block, move.block + uint64_t{1}},
+  const BlockRange blocks = {move.block, move.block + uint64_t{1}};
+  if (!pager.IsResident(move.segment, blocks)) return found;
+  VisitRecords(pager.GetView(move.segment, blocks), blocks,
                [&](uint64_t, Layer layer, IndexEntry entry) {
                  if (entry.location == move.entry.location && entry.checksum == move.entry.checksum)
                    found = layer;
@@ -27,11 +29,24 @@ std::optional<Layer> FindLayer(const BlockIndex& index, const BlockMove& move) {
 
 Task<> BlockMover::MoveBlocks(std::span<const BlockMove> moves) {
   co_await ReadBlocks(moves);
+  std::vector<IndexPin> pins = co_await LoadIndex(moves);
   CommitMoves(moves);
+  pins.clear();
   Future<Status> durable(io_.loop);
   log_.WaitDurable(durable.GetSetter());
   const Status status = co_await durable;
   status.IgnoreError();  // LogWriter::GetHealth keeps it.
+}
+
+Task<std::vector<IndexPin>> BlockMover::LoadIndex(std::span<const BlockMove> moves) {
+  std::vector<IndexPin> pins;
+  for (const BlockMove& move : moves) {
+    const BlockRange blocks = {move.block, move.block + uint64_t{1}};
+    pins.push_back(pager_.PinBlocks(move.segment, blocks));
+    const Status status = co_await pager_.LoadBlocks(move.segment, blocks);
+    if (!status.ok()) break;
+  }
+  co_return pins;
 }
 
 Task<> BlockMover::ReadBlocks(std::span<const BlockMove> moves) {
@@ -61,7 +76,7 @@ void BlockMover::CommitMoves(std::span<const BlockMove> moves) {
   for (size_t i = 0; i < moves.size(); ++i) {
     const BlockMove& move = moves[i];
     const ByteSpan data = buffer_.GetBlocks(i);
-    const std::optional<Layer> layer = FindLayer(state_.GetReplica(move.segment).index, move);
+    const std::optional<Layer> layer = FindLayer(pager_, move);
     if (layer.has_value() && is_block_read_[i] &&
         ComputeDataChecksum(move.segment, move.block, data) == move.entry.checksum) {
       log_.AddData(move.destination, data, /*is_cold=*/true);

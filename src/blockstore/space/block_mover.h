@@ -21,9 +21,9 @@ class BlockMover {
   // Applies a kRelocate record and appends it to the log.
   using CommitFunction = absl::AnyInvocable<void(SegmentId, std::span<const IndexRecord>)>;
 
-  BlockMover(DeviceIo io, const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+  BlockMover(DeviceIo io, IndexPager& pager, FreeSpaceMap& free_space, LogWriter& log,
              CommitFunction commit)
-      : io_(io), state_(state), free_space_(free_space), log_(log), commit_(std::move(commit)) {}
+      : io_(io), pager_(pager), free_space_(free_space), log_(log), commit_(std::move(commit)) {}
 
   // The caller has taken the destinations from the free space. A block that has been replaced, is
   // damaged or cannot be read stays, and its destination is freed. Ends when the moves are durable.
@@ -33,10 +33,12 @@ class BlockMover {
  private:
   // Reads the data of moves[i] into block i of buffer_, and sets is_block_read_[i].
   Task<> ReadBlocks(std::span<const BlockMove> moves);
+  // Loads the index of the moves, as far as that succeeds.
+  Task<std::vector<IndexPin>> LoadIndex(std::span<const BlockMove> moves);
   void CommitMoves(std::span<const BlockMove> moves);
 
   const DeviceIo io_;
-  const StoreState& state_;
+  IndexPager& pager_;
   FreeSpaceMap& free_space_;
   LogWriter& log_;
   CommitFunction commit_;

@@ -18,12 +18,12 @@ constexpr uint64_t kScanStepPageCount = 32;
 constexpr size_t kMaxStepSize = 8;
 constexpr Duration kTargetStepTime = 10ms;
 
-// Returns the data blocks that the head layer sees in the stripe at `first_block` of `page`.
+// Returns the data blocks that the head layer sees in the blocks `stripe` of `page`.
 std::vector<BlockMove> ListStripeBlocks(SegmentId segment, const IndexPage& page,
-                                        uint64_t first_block) {
+                                        BlockRange stripe) {
   std::vector<BlockMove> blocks;
   blocks.reserve(kStripeBlocks);
-  for (uint64_t block = first_block; block < first_block + kStripeBlocks; ++block) {
+  for (uint64_t block = stripe.begin; block < stripe.end; ++block) {
     const IndexEntry entry = page.FindVisible(block % kPageBlockCount, LayerRange().end);
     if (entry.HasData()) blocks.push_back({segment, static_cast<uint32_t>(block), entry});
   }
@@ -44,16 +44,17 @@ bool IsFragmented(std::span<const BlockMove> blocks) {
 
 }  // namespace
 
-Defragmenter::Defragmenter(const StoreState& state, FreeSpaceMap& free_space, SpaceManager& space,
-                           BlockMover& mover, BackgroundPacer pacer)
+Defragmenter::Defragmenter(const StoreState& state, IndexPager& pager, FreeSpaceMap& free_space,
+                           SpaceManager& space, BlockMover& mover, BackgroundPacer pacer)
     : state_(state),
+      pager_(pager),
       free_space_(free_space),
       space_(space),
       mover_(mover),
       pacer_(pacer),
       credit_(kCreditPerWrittenBlock * state.GetDataBlockCount()) {
   for (const auto& [segment, replica] : state.GetReplicas()) {
-    const uint64_t block_count = replica->index.GetDataBlockCount();
+    const uint64_t block_count = replica->GetDataBlockCount();
     if (block_count > 0) RecordChange(segment, block_count);
   }
 }
@@ -76,7 +77,7 @@ void Defragmenter::RecordChange(SegmentId segment, uint64_t block_count) {
   activity.changed_block_count += block_count;
   if (!activity.is_queued && activity.changed_block_count >= kMinBreakCount / 2 &&
       activity.changed_block_count >=
-          state_.GetReplica(segment).index.GetDataBlockCount() / kBlocksPerChange) {
+          state_.GetReplica(segment).GetDataBlockCount() / kBlocksPerChange) {
     activity.is_queued = true;
     queue_.push_back(segment);
   }
@@ -96,10 +97,10 @@ Task<> Defragmenter::RunSteps() {
       activities_.erase(segment_);
       next_block_ = 0;
     }
-    StripePlan plan = PlanStripes();
+    StripePlan plan = co_await PlanStripes();
     if (plan.lacks_free_extent) {
       co_await space_.ReleaseFreedLocations();
-      plan = PlanStripes();
+      plan = co_await PlanStripes();
     }
     co_await FinishStep(plan.moves);
     if (!plan.lacks_free_extent) continue;
@@ -115,15 +116,21 @@ size_t Defragmenter::GetStepSize() const {
                    credit_ / kStripeBlocks});
 }
 
-Defragmenter::StripePlan Defragmenter::PlanStripes() {
+Task<Defragmenter::StripePlan> Defragmenter::PlanStripes() {
   StripePlan plan;
+  const StatusOr<BlockRange> loaded = co_await pager_.LoadPrefix(segment_, next_block_);
+  if (!loaded.ok()) {
+    next_block_ = kSegmentBlockLimit;
+    co_return plan;
+  }
   size_t remaining_count = GetStepSize();
   std::optional<uint64_t> stop_block;
-  const auto plan_page = [&](const IndexPage& page, uint64_t page_begin) {
+  const auto plan_page = [&](const IndexPage& page, BlockRange page_blocks) {
     if (page.GetDataBlockCount() < GroupEvacuator::kProtectedRunLength) return;
-    for (uint64_t begin = std::max(page_begin, next_block_);
-         !stop_block && begin < page_begin + kPageBlockCount; begin += kStripeBlocks) {
-      std::vector<BlockMove> blocks = ListStripeBlocks(segment_, page, begin);
+    for (uint64_t begin = page_blocks.begin, end = 0; !stop_block && begin < page_blocks.end;
+         begin = end) {
+      end = std::min(page_blocks.end, (begin / kStripeBlocks + 1) * kStripeBlocks);
+      std::vector<BlockMove> blocks = ListStripeBlocks(segment_, page, {begin, end});
       if (!IsFragmented(blocks)) continue;
       const auto count = static_cast<uint32_t>(blocks.size());
       Extent run = remaining_count > 0 ? free_space_.FindBestRun(count) : Extent();
@@ -139,10 +146,10 @@ Defragmenter::StripePlan Defragmenter::PlanStripes() {
     }
   };
   const uint64_t end_block =
-      state_.GetReplica(segment_).index.VisitDataPages(next_block_, kScanStepPageCount, plan_page);
+      pager_.GetView(segment_, *loaded).VisitDataPages(*loaded, kScanStepPageCount, plan_page);
   next_block_ = stop_block.value_or(end_block);
   plan.lacks_free_extent = stop_block.has_value() && plan.moves.empty();
-  return plan;
+  co_return plan;
 }
 
 Task<bool> Defragmenter::EvacuateGroups() {

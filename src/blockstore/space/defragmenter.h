@@ -14,8 +14,8 @@ namespace petal::blockstore {
 class Defragmenter {
  public:
   // Examines every replica of `state` once.
-  Defragmenter(const StoreState& state, FreeSpaceMap& free_space, SpaceManager& space,
-               BlockMover& mover, BackgroundPacer pacer);
+  Defragmenter(const StoreState& state, IndexPager& pager, FreeSpaceMap& free_space,
+               SpaceManager& space, BlockMover& mover, BackgroundPacer pacer);
 
   void RecordWrite(SegmentId segment, uint64_t block_count);
   void HandleReplicaDeletion(SegmentId segment);
@@ -38,18 +38,19 @@ class Defragmenter {
   Task<> RunSteps();
   size_t GetStepSize() const;
   // Takes the destinations of the next fragmented stripes, and advances next_block_.
-  StripePlan PlanStripes();
+  Task<StripePlan> PlanStripes();
   // Returns false if no group can be evacuated.
   Task<bool> EvacuateGroups();
   // Carries out `moves`, and ends the pacer's step.
   Task<> FinishStep(std::span<const BlockMove> moves);
 
   const StoreState& state_;
+  IndexPager& pager_;
   FreeSpaceMap& free_space_;
   SpaceManager& space_;
   BlockMover& mover_;
   BackgroundPacer pacer_;
-  GroupEvacuator evacuator_{state_, free_space_};
+  GroupEvacuator evacuator_{state_, pager_, free_space_};
   absl::flat_hash_map<SegmentId, ReplicaActivity> activities_;
   std::deque<SegmentId> queue_;
   // Where the pass in progress continues. next_block_ is kSegmentBlockLimit between passes.

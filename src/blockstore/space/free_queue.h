@@ -29,14 +29,14 @@ class FreeQueue {
   // Frees the locations of the oldest group, if its batch is below `batch_number_limit`.
   bool ReleaseOldestGroup(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
     if (groups_.empty() || groups_.front().batch_number >= batch_number_limit) return false;
-    spare_entries_ = std::move(groups_.front().entries);
-    groups_.pop_front();
-    for (uint32_t i = 0; i < spare_entries_.GetSize(); ++i) {
-      const IndexEntry entry = spare_entries_[i];
-      if (entry.HasData()) free_space.Free(entry.location);
-    }
-    spare_entries_.Clear();
+    PopGroup([&free_space](Location location) { free_space.Free(location); });
     return true;
+  }
+
+  // Removes all entries, and calls `function(location)` for those with data.
+  template <typename Function>
+  void Drain(Function function) {
+    while (!groups_.empty()) PopGroup(function);
   }
 
   bool IsEmpty() const { return groups_.empty(); }
@@ -51,6 +51,17 @@ class FreeQueue {
     uint64_t batch_number = 0;
     EntryArray entries;
   };
+
+  template <typename Function>
+  void PopGroup(Function function) {
+    spare_entries_ = std::move(groups_.front().entries);
+    groups_.pop_front();
+    for (uint32_t i = 0; i < spare_entries_.GetSize(); ++i) {
+      const IndexEntry entry = spare_entries_[i];
+      if (entry.HasData()) function(entry.location);
+    }
+    spare_entries_.Clear();
+  }
 
   std::deque<Group> groups_;
   EntryArray spare_entries_;  // Empty; keeps its capacity for the next group.

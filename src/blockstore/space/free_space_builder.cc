@@ -1,6 +1,7 @@
 #include "blockstore/space/free_space_builder.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace petal::blockstore {
 
@@ -43,6 +44,11 @@ void FreeSpaceBuilder::AddUsed(std::span<const IndexEntry> entries) {
     if (size + 1 == kQueueCapacity) [[unlikely]]
       DrainQueue(region_index);
   }
+}
+
+void FreeSpaceBuilder::AddUsedGroup(uint64_t group_index, uint64_t used_bits) {
+  used_count_ += std::popcount(used_bits);
+  if (group_index < groups_.size()) groups_[group_index] &= ~used_bits;
 }
 
 void FreeSpaceBuilder::DrainQueue(size_t region_index) {

@@ -19,6 +19,8 @@ class FreeSpaceBuilder {
 
   // Marks the locations of the entries that have data as used.
   void AddUsed(std::span<const IndexEntry> entries);
+  // The same for a bit mask of one group of the FreeSpaceMap.
+  void AddUsedGroup(uint64_t group_index, uint64_t used_bits);
 
   // Adds the locations of `other`, which has the same data area.
   void Merge(FreeSpaceBuilder& other);

@@ -82,6 +82,25 @@ Extent FreeSpaceMap::FindBestRun(uint32_t count) const {
   return classes == 0 ? FindLongestRun() : FindRunOfClass(std::countr_zero(classes));
 }
 
+Location FreeSpaceMap::FindLowestFreeBlock() const {
+  const size_t index = FindOutermostGroup(1);
+  return index * kGroupSize + std::countr_zero(groups_[index]);
+}
+
+Location FreeSpaceMap::FindHighestFreeBlock() const {
+  const size_t index = FindOutermostGroup(-1);
+  return index * kGroupSize + std::bit_width(groups_[index]) - 1;
+}
+
+size_t FreeSpaceMap::FindOutermostGroup(int direction, ClassMask classes) const {
+  size_t index = 0;
+  for (size_t level = levels_.size() - 1; level-- > 0;) {
+    index = index * kFanOut + (direction > 0 ? 0 : kFanOut - 1);
+    while ((levels_[level][index] & classes) == 0) index += direction;
+  }
+  return index;
+}
+
 void FreeSpaceMap::Take(Extent extent) {
   free_count_ -= extent.count;
   for (uint64_t location = extent.location; location < extent.GetEnd();) {
@@ -143,11 +162,7 @@ size_t FreeSpaceMap::FindState(size_t begin_index, GroupState state) const {
 
 Extent FreeSpaceMap::FindRunOfClass(int length_class) const {
   PETAL_CHECK(length_class >= 0);
-  size_t index = 0;
-  for (size_t level = levels_.size() - 1; level-- > 0;) {
-    index *= kFanOut;
-    while ((levels_[level][index] >> length_class & 1) == 0) ++index;
-  }
+  const size_t index = FindOutermostGroup(1, 1 << length_class);
   for (uint64_t group = groups_[index];;) {
     const Extent run = PopRun(group);
     if (kLengthClasses[run.count] != length_class) continue;

@@ -39,6 +39,8 @@ class FreeSpaceMap {
   Extent FindLongestRun() const;
   // Returns the shortest run of at least `count` blocks, or else the longest.
   Extent FindBestRun(uint32_t count) const;
+  Location FindLowestFreeBlock() const;
+  Location FindHighestFreeBlock() const;
 
   // `extent` must be free, and `location` must not be.
   void Take(Extent extent);
@@ -60,6 +62,9 @@ class FreeSpaceMap {
 
   // Returns the group count if no group from `begin_index` on has `state`.
   size_t FindState(size_t begin_index, GroupState state) const;
+  // Returns the first group with a run of `classes`, ascending for `direction` 1 and descending for
+  // -1.
+  size_t FindOutermostGroup(int direction, ClassMask classes = UINT16_MAX) const;
   Extent FindRunOfClass(int length_class) const;
   void UpdateSummaries(size_t group_index);
   ClassMask CombineChildren(size_t level, size_t parent_index) const;

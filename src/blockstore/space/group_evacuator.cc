@@ -44,12 +44,14 @@ Task<> GroupEvacuator::ChooseGroups(BackgroundPacer& pacer) {
       is_finished = replica == replicas.end();
       if (is_finished) break;
       if (std::exchange(segment, replica->first) != replica->first) next_block = 0;
-      next_block =
-          replica->second->index.VisitDataPages(next_block, kScanStepPageCount - page_count,
-                                                [&](const IndexPage& page, uint64_t first_block) {
-                                                  ++page_count;
-                                                  AddRecords(segment, page, first_block);
-                                                });
+      const StatusOr<BlockRange> loaded = co_await pager_.LoadPrefix(segment, next_block);
+      if (!loaded.ok()) co_return ForgetGroups();
+      const auto add_page = [&](const IndexPage& page, BlockRange page_blocks) {
+        ++page_count;
+        AddRecords(segment, page, GetPageStart(page_blocks.begin));
+      };
+      next_block = pager_.GetView(segment, *loaded)
+                       .VisitDataPages(*loaded, kScanStepPageCount - page_count, add_page);
     }
     pacer.EndStep();
   }

@@ -13,8 +13,8 @@ class GroupEvacuator {
   // A group that holds this many consecutive blocks of one stripe is not evacuated.
   static constexpr uint32_t kProtectedRunLength = 16;
 
-  GroupEvacuator(const StoreState& state, FreeSpaceMap& free_space)
-      : state_(state), free_space_(free_space) {}
+  GroupEvacuator(const StoreState& state, IndexPager& pager, FreeSpaceMap& free_space)
+      : state_(state), pager_(pager), free_space_(free_space) {}
 
   // Replaces the chosen groups by the emptiest ones of the next part of the device.
   Task<> ChooseGroups(BackgroundPacer& pacer);
@@ -41,6 +41,7 @@ class GroupEvacuator {
   }
 
   const StoreState& state_;
+  IndexPager& pager_;
   FreeSpaceMap& free_space_;
   std::vector<Group> groups_;  // The emptiest is last.
   // For each group from window_begin_ on, 1 + its original index in groups_; 0 if it was not

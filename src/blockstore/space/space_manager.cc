@@ -13,26 +13,26 @@ namespace {
 constexpr uint64_t kMaxRecordImageSize = 36;
 // The fraction of a device beyond kMaxFill up to which tombstones may grow the log's overflow.
 constexpr double kMaxOverflowFill = 0.15;
+constexpr uint64_t kMaxPendingMutationCount = 4096;
+constexpr uint64_t kMaxCountedLeafCount = 1024;
+// The blocks that a leaf with a full delta and the largest mutation can add.
+constexpr uint64_t kMaxLeafGrowth = 16;
 
 uint64_t GetBlockLimit(uint64_t capacity_block_count, double fill) {
   return static_cast<uint64_t>(static_cast<double>(capacity_block_count) * fill);
-}
-
-Status MakeDeviceFullError() {
-  MarkCovered("blockstore.device_full");
-  return absl::ResourceExhaustedError("the device is full");
 }
 
 }  // namespace
 
 SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
                            const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
-                           const BlockReader& reader, uint64_t max_pending_bytes)
+                           const BlockReader& reader, IndexPager& pager, uint64_t max_pending_bytes)
     : loop_(loop),
       state_(state),
       free_space_(free_space),
       log_(log),
       reader_(reader),
+      pager_(pager),
       max_pending_bytes_(max_pending_bytes),
       total_block_count_(data_block_count),
       capacity_block_count_(total_block_count_ - CountOverwriteReserve(total_block_count_)),
@@ -47,8 +47,12 @@ StoreUsage SpaceManager::GetUsage() const {
       .log_overflow_bytes = log_overflow_bytes,
       .metadata_used_bytes = state_.GetImageSize(),
       .change_log_bytes = state_.GetChangeLogSize(),
-      .change_log_budget_bytes = log_reservation_.GetChangeLogBudget(),
-      .memory_bytes = state_.EstimateMemorySize()};
+      .change_log_budget_bytes =
+          std::min(log_reservation_.GetChangeLogBudget(), max_change_log_bytes_),
+      .memory_bytes = state_.EstimateMemorySize() + EstimateMemorySize(),
+      .cache_bytes = pager_.GetCache().GetSize(),
+      .index_bytes = state_.GetLeafTotals().stored_leaf_count * kLeafCopyCount * kBlockSize,
+      .index_read_count = pager_.GetReadCount()};
 }
 
 FreeQueue& SpaceManager::GetFreeQueue() {
@@ -63,15 +67,16 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
         GetCreationSize(segment) + new_record_count * kMaxRecordImageSize, 0);
   };
   uint64_t reserved_count = predict_reservation(counts.total);
-  const uint64_t peak_data_count = state_.GetDataBlockCount() + counts.data;
-  if (peak_data_count + reserved_count > capacity_block_count_) {
+  if (state_.GetDataBlockCount() + counts.data + reserved_count > capacity_block_count_) {
     const Replica& replica = state_.GetReplica(segment);
     // A record for every block also frees those that it hides in the dead layers below.
     if (counts.total == blocks.GetCount() &&
         (layers.end == layers.begin + 1 || counts.total == counts.whiteouts)) {
       layers.begin = GetLayerGroup(replica.layers, layers.begin).begin;
     }
-    const uint64_t replaced_count = CountDataBlocks(replica.index, blocks, layers);
+    PETAL_ASSIGN_OR_RETURN(const uint64_t replaced_count,
+                           CountReplacedBlocks(segment, blocks, layers));
+    const uint64_t peak_data_count = state_.GetDataBlockCount() + counts.data;
     reserved_count = predict_reservation(counts.total - std::min(counts.total, replaced_count));
     const uint64_t max_used_count =
         std::max(capacity_block_count_, GetUsage().used_bytes / kBlockSize);
@@ -84,10 +89,12 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
   if (IsAtPendingLimit()) {
     return absl::UnavailableError("too many bytes are waiting to become durable");
   }
+  PETAL_RETURN_IF_ERROR(CheckPendingMutations());
   return counts.total == 0 ? absl::OkStatus() : EnsureFreeLocations(counts.data, reserved_count);
 }
 
 Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer) {
+  if (blocks.GetCount() > 0) PETAL_RETURN_IF_ERROR(CheckPendingMutations());
   const Replica& replica = state_.GetReplica(segment);
   // Such tombstones can cover the virtual size. The others hide a record each.
   const bool keeps_all_tombstones = !replica.progress.IsComplete() && blocks.GetCount() > 0;
@@ -100,8 +107,9 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
       log_reservation_.PredictBlockCount(added_size, kEncodedChangeSize);
   const uint64_t added_count = reserved_count - log_reservation_.GetBlockCount();
   if (added_count == 0) return absl::OkStatus();
-  const uint64_t freed_count = CountDataBlocks(
-      replica.index, blocks, {GetLayerGroup(replica.layers, layer).begin, layer + 1});
+  const LayerRange freed_layers = {GetLayerGroup(replica.layers, layer).begin, layer + 1};
+  PETAL_ASSIGN_OR_RETURN(const uint64_t freed_count,
+                         CountReplacedBlocks(segment, blocks, freed_layers));
   // A spare that refuses a trim is bypassed, and the outage of one server fills devices beyond
   // kMaxFill.
   const double max_fill = reserved_count <= GetBlockLimit(capacity_block_count_, kMaxOverflowFill)
@@ -114,6 +122,49 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
     return MakeDeviceFullError();
   }
   return freed_count > 0 ? absl::OkStatus() : EnsureFreeLocations(0, reserved_count);
+}
+
+Status SpaceManager::CheckPendingMutations() const {
+  if (state_.GetLeafTotals().pending_request_count < kMaxPendingMutationCount)
+    return absl::OkStatus();
+  return absl::UnavailableError("too many mutations are waiting for reads of the index");
+}
+
+StatusOr<uint64_t> SpaceManager::CountReplacedBlocks(SegmentId segment, BlockRange blocks,
+                                                     LayerRange layers) {
+  blocks = pager_.GetPrefix(segment, blocks, kMaxCountedLeafCount);
+  PETAL_RETURN_IF_ERROR(pager_.RequestIndex(segment, blocks));
+  return CountDataBlocks(pager_.GetView(segment, blocks), blocks, layers);
+}
+
+Status SpaceManager::MakeDeviceFullError() const {
+  if (state_.GetLeafTotals().pending_image_size > 0)
+    return absl::UnavailableError("earlier mutations may still free space");
+  MarkCovered("blockstore.device_full");
+  return absl::ResourceExhaustedError("the device is full");
+}
+
+bool SpaceManager::FitsInCapacity(uint64_t added_block_count) const {
+  return state_.GetDataBlockCount() + log_reservation_.GetBlockCount() + added_block_count <=
+         capacity_block_count_;
+}
+
+bool SpaceManager::HasSpaceForLeaves() const {
+  return log_.GetHealth().ok() && FitsInCapacity(kMaxLeafGrowth);
+}
+
+std::vector<Location> SpaceManager::AllocateLeafBlocks(uint64_t count, uint64_t replaced_count) {
+  if (count == 0 || (count > replaced_count && !FitsInCapacity(count - replaced_count)) ||
+      !EnsureFreeLocations(count, log_reservation_.GetBlockCount()).ok()) {
+    return {};
+  }
+  std::vector<Location> locations;
+  while (locations.size() < count) {
+    locations.push_back(locations.size() % 2 == 0 ? free_space_.FindLowestFreeBlock()
+                                                  : free_space_.FindHighestFreeBlock());
+    free_space_.Take({locations.back(), 1});
+  }
+  return locations;
 }
 
 bool SpaceManager::HasSpaceForReplica(SegmentId segment) const {

@@ -23,10 +23,14 @@ class SpaceManager {
  public:
   SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
                const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
-               const BlockReader& reader, uint64_t max_pending_bytes);
+               const BlockReader& reader, IndexPager& pager, uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
   bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }
+  // The memory of the free space map and the allocator.
+  uint64_t EstimateMemorySize() const { return free_space_.GetGroupCount() * 15; }
+  // Lowers StoreUsage::change_log_budget_bytes.
+  void LimitChangeLogs(uint64_t limit_bytes) { max_change_log_bytes_ = limit_bytes; }
   LogReservation& GetLogReservation() { return log_reservation_; }
   // Where the open batch puts the entries that it removes from the index.
   FreeQueue& GetFreeQueue();
@@ -55,6 +59,13 @@ class SpaceManager {
   }
 
   std::optional<Location> AllocateOverflowBlock();
+  // See LeafWriter::Backend. They come alternately from both ends of the device, so that one defect
+  // does not damage both copies of a leaf.
+  std::vector<Location> AllocateLeafBlocks(uint64_t count, uint64_t replaced_count);
+  // Returns whether the capacity allows any one leaf to be split.
+  bool HasSpaceForLeaves() const;
+  // Makes some freed locations reusable. Otherwise only writes do, and the others take memory.
+  void DrainFreeQueue() { ReleaseLocations(kPageBlockCount); }
 
   // The free locations that optional work may take for a while. 0 if the store has failed.
   uint64_t CountSpareLocations() const;
@@ -64,6 +75,13 @@ class SpaceManager {
  private:
   // The image bytes that any mutation of `segment` adds by creating the replica.
   uint64_t GetCreationSize(SegmentId segment) const;
+  bool FitsInCapacity(uint64_t added_block_count) const;
+  // Fails with Unavailable while too many mutations wait for their leaves.
+  Status CheckPendingMutations() const;
+  // Fails with Unavailable until the index of `blocks` is resident. It may count only a long
+  // prefix.
+  StatusOr<uint64_t> CountReplacedBlocks(SegmentId segment, BlockRange blocks, LayerRange layers);
+  Status MakeDeviceFullError() const;
   // Fails with Unavailable unless `data_block_count` locations are free, besides those that the log
   // can still take of a reservation of `reserved_block_count`.
   Status EnsureFreeLocations(uint64_t data_block_count, uint64_t reserved_block_count);
@@ -75,11 +93,13 @@ class SpaceManager {
   FreeSpaceMap& free_space_;
   LogWriter& log_;
   const BlockReader& reader_;
+  IndexPager& pager_;
   const uint64_t max_pending_bytes_;
   const uint64_t total_block_count_;
   // Leaves enough of the total for an overwrite on a full device.
   const uint64_t capacity_block_count_;
   LogReservation log_reservation_;
+  uint64_t max_change_log_bytes_ = UINT64_MAX;
   uint64_t next_overflow_location_ = 0;  // Location 0 is never free.
   FreeQueue free_queue_;
   BlockAllocator allocator_{free_space_, total_block_count_};

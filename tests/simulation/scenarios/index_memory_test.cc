@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/problem_scenario.h"
 
 namespace petal {
@@ -10,10 +8,11 @@ class IndexMemoryTest : public ProblemScenario {
  protected:
   static constexpr uint64_t kMemoryLimit = 256 * kKiB;
 
-  IndexMemoryTest()
+  explicit IndexMemoryTest(FeatureLevel feature_level = kMaxFeatureLevel)
       : ProblemScenario(
             {.storage_count = 2,
-             .storage = {.memory_budget = std::make_shared<MemoryBudget>(kMemoryLimit)}}) {}
+             .cluster = {.max_feature_level = feature_level},
+             .storage = {.memory_budget = std::make_shared<MemoryBudget>(kMemoryLimit, kGiB)}}) {}
 
   void SetUp() override {
     ProblemScenario::SetUp();
@@ -29,7 +28,7 @@ class IndexMemoryTest : public ProblemScenario {
   }
 };
 
-TEST_F(IndexMemoryTest, KnownBugUsableCapacityIgnoresTheMemoryOfIndexes) {
+TEST_F(IndexMemoryTest, SparseWritesSucceedWithinTheMemoryLimit) {
   constexpr uint64_t kBlockCount = 1000;
   ASSERT_LT(kDiskSize + kBlockCount * kBlockSize,
             cluster_.CallAdmin("get_status").value().status().usable_bytes() / 2);
@@ -37,10 +36,20 @@ TEST_F(IndexMemoryTest, KnownBugUsableCapacityIgnoresTheMemoryOfIndexes) {
   for (uint64_t index = 0; index < kBlockCount && status.ok(); ++index) {
     status = RunSparseRequest(RequestKind::kWrite, index);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+  EXPECT_EQ(status, absl::OkStatus());
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    ASSERT_OK(RunSparseRequest(RequestKind::kRead, index));
+    ASSERT_LT(cluster_.GetConfig().storage.memory_budget->used_bytes, kMemoryLimit);
+  }
 }
 
-TEST_F(IndexMemoryTest, SparseWritesAreRefusedBeforeTheIndexesExceedTheMemory) {
+// Indexes are not paged while a node of 0.5.0 may still return.
+class UnpagedIndexMemoryTest : public IndexMemoryTest {
+ protected:
+  UnpagedIndexMemoryTest() : IndexMemoryTest(kFeatureLevelV05) {}
+};
+
+TEST_F(UnpagedIndexMemoryTest, SparseWritesAreRefusedBeforeTheIndexesExceedTheMemory) {
   uint64_t count = 0;
   Status status;
   while ((status = RunSparseRequest(RequestKind::kWrite, count)).ok()) ASSERT_LT(++count, 1000);

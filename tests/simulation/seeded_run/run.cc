@@ -19,10 +19,24 @@ bool HasSlowDrive(const StorageNode& node) {
 
 }  // namespace
 
+namespace {
+
+// A third of the seeds page their indexes, half of them with a cache that keeps no leaf.
+RunConfig ShrinkIndexMemory(RunConfig config, uint64_t seed) {
+  if (seed % 3 != 2) return config;
+  config.cluster.storage.memory_budget =
+      std::make_shared<MemoryBudget>(kTiB, seed % 2 == 0 ? 1 : 256 * kKiB);
+  config.cluster.block_store.max_leaf_bytes =
+      config.has_small_drives || seed % 5 == 0 ? kBlockSize : 512;
+  return config;
+}
+
+}  // namespace
+
 Run::Run(uint64_t seed, FeatureLevel feature_level)
     : simulation(seed),
       random(simulation.GetRandom()),
-      config(RunConfig::Draw(random, feature_level)),
+      config(ShrinkIndexMemory(RunConfig::Draw(random, feature_level), seed)),
       cluster(simulation, config.cluster),
       io_workload(simulation, cluster),
       admin_workload(simulation, cluster),

@@ -16,13 +16,14 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 }
 
 void RunSeeds(uint64_t default_count, void (*run_seed)(RandomWorkload&),
-              bool uses_intent_log = false) {
+              bool uses_intent_log = false,
+              RandomWorkload::IndexMode index_mode = RandomWorkload::IndexMode::kResident) {
   GetCoverageCounts().clear();
   const uint64_t first_seed = GetEnvironmentNumber("PETAL_FIRST_SEED", 0);
   const uint64_t end_seed = first_seed + GetEnvironmentNumber("PETAL_SEED_COUNT", default_count);
   for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    RandomWorkload workload(seed, uses_intent_log);
+    RandomWorkload workload(seed, uses_intent_log, index_mode);
     run_seed(workload);
   }
 }
@@ -69,6 +70,18 @@ TEST(CrashTest, RecoversEveryMutationThatTheIntentLogConfirmed) {
   EXPECT_EQ(GetCoverageCounts()["blockstore.frame_may_be_lost"], 0);
 }
 
+TEST(CrashTest, PagedIndexRecoversAPrefixWithEveryConfirmedMutation) {
+  for (const bool uses_intent_log : {true, false}) {
+    RunSeeds(uses_intent_log ? 50 : 150, RunCrashSeed, uses_intent_log,
+             RandomWorkload::IndexMode::kPaged);
+  }
+  ExpectCovered({"leaf_created", "leaf_split", "leaves_merged", "leaf_kept_in_log",
+                 "pending_mutation_recovered", "pending_mutation_saved",
+                 "leaf_beyond_image_ignored", "paged_replica_removed", "checkpoint_resumed",
+                 "superseded_images_skipped", "device_full", "log_overflow", "stripe_defragmented",
+                 "hidden_records_collected"});
+}
+
 // Whatever the device does, Open fails or no block has older data.
 void RunDamageSeed(RandomWorkload& workload) {
   StoreHost& host = workload.GetHost();
@@ -97,6 +110,11 @@ void RunDamageSeed(RandomWorkload& workload) {
   if (absl::IsDataLoss(status)) return;
   ASSERT_EQ(status, absl::OkStatus());
   workload.CheckRecovery();
+}
+
+TEST(CrashTest, DamageOfAPagedIndexNeverYieldsOlderData) {
+  RunSeeds(300, RunDamageSeed, /*uses_intent_log=*/false, RandomWorkload::IndexMode::kPaged);
+  ExpectCovered({"damage_tolerated", "damage_refused", "leaf_repaired"});
 }
 
 TEST(CrashTest, DamageNeverYieldsOlderData) {

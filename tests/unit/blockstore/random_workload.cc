@@ -9,7 +9,7 @@ namespace petal::blockstore {
 // The last 15% of a test device, which tombstones may not take.
 constexpr uint64_t kTombstoneReserveBlockCount = 180;
 
-RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log)
+RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log, IndexMode index_mode)
     : host_(seed, kMinDeviceSize + seed % 3 * 100 * kBlockSize),
       random_(host_.GetSimulation().GetRandom()),
       segment_count_(random_.DrawOneOf({1, 2, 6})),
@@ -17,7 +17,8 @@ RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log)
       max_write_blocks_(random_.DrawOneOf({1, 4, 64})),
       removal_probability_(random_.DrawOneOf({0.05, 1.0})),
       wait_probability_(random_.DrawOneOf({0.02, 0.2, 0.7})),
-      uses_intent_log_(uses_intent_log) {
+      uses_intent_log_(uses_intent_log),
+      index_mode_(index_mode) {
   host_.GetOptions() = {
       .max_pending_bytes = random_.DrawOneOf({64 * kKiB, 64 * kMiB}),
       .log_block_count = seed % 7 < 3 ? seed % 7 * 5 + 1 : 0,
@@ -35,9 +36,17 @@ RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log)
     options.intent_log_entry_batch_count = 1;
     options.intent_log_idle_time = random_.DrawOneOf<Duration>({1ms, 20ms, 20ms});
   }
+  if (index_mode == IndexMode::kPaged) {
+    host_.GetOptions().max_leaf_bytes = random_.DrawOneOf<uint64_t>({64, 200, 1000, kBlockSize});
+  }
   host_.GetDrive().SetNativeDurableWrite(seed % 4 == 3);
   host_.GetDrive().SetDiscardSupport(seed % 2 == 0);
   EXPECT_EQ(host_.Format(), absl::OkStatus());
+}
+
+bool RandomWorkload::HasLostLeaf() {
+  return index_mode_ == IndexMode::kPaged && is_damage_allowed_ &&
+         absl::IsDataLoss(host_.GetStore().GetHealth());
 }
 
 SegmentId RandomWorkload::DrawSegment() {
@@ -76,8 +85,12 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
 
 void RandomWorkload::RunOperations(uint64_t count) {
   host_.GetStore().EnableDefragmentation();
+  if (index_mode_ == IndexMode::kPaged && random_.DrawChance(0.7)) {
+    host_.GetStore().LimitIndexMemory(
+        random_.DrawOneOf<uint64_t>({1, 1, 4 * kKiB, 16 * kKiB, kMiB}));
+  }
   host_.GetStore().SetIntentLogEnabled(uses_intent_log_ && random_.DrawChance(0.95));
-  for (uint64_t i = 0; i < count && !testing::Test::HasFailure(); ++i) {
+  for (uint64_t i = 0; i < count && !testing::Test::HasFailure() && !HasLostLeaf(); ++i) {
     const SegmentId segment = DrawSegment();
     const uint64_t choice = random_.DrawBelow(100);
     if (choice < 45) {
@@ -129,7 +142,7 @@ bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_co
     EXPECT_EQ(status, absl::OkStatus());
   }
   EXPECT_TRUE(usage.log_overflow_bytes == 0 || host_.GetOptions().log_block_count != 0);
-  EXPECT_LE(usage.used_bytes - usage.log_overflow_bytes, usage.capacity_bytes);
+  EXPECT_LE(usage.used_bytes - usage.log_overflow_bytes - usage.index_bytes, usage.capacity_bytes);
   return status.ok();
 }
 
@@ -257,6 +270,7 @@ void RandomWorkload::StartWaitDurable() {
                                                                  : &BlockStore::WaitDurable;
   (host_.GetStore().*
    wait)([this, count = confirmed_count_ + unconfirmed_mutations_.size()](const Status& status) {
+    if (!status.ok() && HasLostLeaf()) return;
     ASSERT_EQ(status, absl::OkStatus());
     ConfirmMutations(count);
     confirmed_commit_counter_ = host_.GetStore().GetCommitCounter();
@@ -265,7 +279,8 @@ void RandomWorkload::StartWaitDurable() {
 
 void RandomWorkload::WaitDurable() {
   StartWaitDurable();
-  EXPECT_EQ(host_.WaitDurable(), absl::OkStatus());
+  const Status status = host_.WaitDurable();
+  EXPECT_TRUE(status.ok() || HasLostLeaf()) << status;
 }
 
 ModelStore RandomWorkload::ReadStore() {
@@ -307,6 +322,11 @@ bool RandomWorkload::MatchesDespiteDamage(const ModelStore& damaged, const Model
 }
 
 void RandomWorkload::CheckRecovery() {
+  if (index_mode_ == IndexMode::kPaged && is_damage_allowed_) {
+    host_.GetStore().StartMetadataScrub();
+    host_.GetSimulation().RunFor(5s);
+    if (HasLostLeaf()) return;
+  }
   ModelStore actual = ReadStore();
   for (auto& [segment, replica] : actual.replicas) replica.EraseHidden();
   while (is_damage_allowed_ ? !MatchesDespiteDamage(actual, confirmed_model_)
@@ -329,7 +349,7 @@ void RandomWorkload::CheckQuiescentState() {
     for (int i = 0; i < 4; ++i) CheckQueries(segment);
   }
   const StoreUsage usage = host_.GetStore().GetUsage();
-  EXPECT_EQ(usage.used_bytes - usage.log_overflow_bytes, used_bytes);
+  EXPECT_EQ(usage.used_bytes - usage.log_overflow_bytes - usage.index_bytes, used_bytes);
 }
 
 void RandomWorkload::CheckQueries(SegmentId segment) {
@@ -353,6 +373,8 @@ void RandomWorkload::CheckQueries(SegmentId segment) {
     });
     expected_blocks.emplace_back(block, is_shared);
   }
+  const IndexPin pin =
+      index_mode_ == IndexMode::kPaged ? host_.LoadIndex(segment, blocks).value() : nullptr;
   const auto actual_end =
       host_.GetStore().FindRangeEnd(segment, blocks, Tombstones::kAll, max_record_count);
   EXPECT_EQ(actual_end.end, expected_end.end);

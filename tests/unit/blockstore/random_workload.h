@@ -11,7 +11,11 @@ namespace petal::blockstore {
 // a test failure. The seed also chooses the store's limits and the mix of operations.
 class RandomWorkload {
  public:
-  explicit RandomWorkload(uint64_t seed, bool uses_intent_log = false);
+  // With kPaged, the store gets tiny leaves and memory limits, after some operations without them.
+  enum class IndexMode { kResident, kPaged };
+
+  explicit RandomWorkload(uint64_t seed, bool uses_intent_log = false,
+                          IndexMode index_mode = IndexMode::kResident);
 
   StoreHost& GetHost() { return host_; }
   // From now on, data may read as damaged.
@@ -29,6 +33,8 @@ class RandomWorkload {
  private:
   using Mutation = std::function<void(ModelStore&)>;
 
+  // Returns whether allowed damage has hit both copies of a leaf, which fails the store.
+  bool HasLostLeaf();
   SegmentId DrawSegment();
   BlockRange DrawBlocks(uint64_t max_count);
   Layer DrawLiveLayer(SegmentId segment);
@@ -57,6 +63,7 @@ class RandomWorkload {
   const double removal_probability_;  // Scales the operations that shrink the state.
   const double wait_probability_;
   const bool uses_intent_log_;
+  const IndexMode index_mode_;
   bool is_damage_allowed_ = false;
   uint64_t next_value_ = 1;
   ModelStore model_;

@@ -56,6 +56,13 @@ StatusOr<std::string> StoreHost::Read(SegmentId segment, Layer layer, BlockRange
   return WaitForValue(result);
 }
 
+StatusOr<IndexPin> StoreHost::LoadIndex(SegmentId segment, BlockRange blocks) {
+  std::optional<StatusOr<IndexPin>> result;
+  store_->LoadIndex(segment, blocks,
+                    [&result](StatusOr<IndexPin> pin) { result = std::move(pin); });
+  return WaitForValue(result);
+}
+
 StatusOr<RecordSet> StoreHost::ReadRecords(SegmentId segment, BlockRange blocks) {
   std::optional<StatusOr<RecordSet>> result;
   store_->ReadRecords(segment, {&blocks, 1}, Tombstones::kAll,

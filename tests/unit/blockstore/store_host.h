@@ -38,6 +38,7 @@ class StoreHost {
 
   Status WaitDurable();
   StatusOr<std::string> Read(SegmentId segment, Layer layer, BlockRange blocks);
+  StatusOr<IndexPin> LoadIndex(SegmentId segment, BlockRange blocks);
   StatusOr<RecordSet> ReadRecords(SegmentId segment, BlockRange blocks);
 
  private:

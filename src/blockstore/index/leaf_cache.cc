@@ -1,0 +1,89 @@
+#include "blockstore/index/leaf_cache.h"
+
+#include "blockstore/index/leaf_codec.h"
+
+namespace petal::blockstore {
+
+// A CachedLeaf with its list node, and the root of its index.
+constexpr uint64_t kCachedLeafOverhead = 200;
+constexpr Duration kEvictionRetryDelay = 100ms;
+
+void LeafCache::SetLimit(uint64_t limit_bytes) {
+  limit_bytes_ = limit_bytes;
+  if (size_ > limit_bytes_)
+    eviction_timer_.StartIfIdle(Duration::zero(), [this] { EvictLeaves(); });
+}
+
+bool LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block) {
+  BlockIndex index;
+  ByteReader reader(block);
+  bool is_valid = block.empty() || ApplyPatch(reader, entry.blocks, index, replaced_entries_);
+  for (reader = ByteReader(entry.leaf->GetDelta()); is_valid && reader.GetRemainingSize() > 0;) {
+    is_valid = ApplyPatch(reader, entry.blocks, index, replaced_entries_);
+  }
+  replaced_entries_.Drain([](Location) {});
+  if (is_valid) InsertLeaf(segment, entry, std::move(index));
+  return is_valid;
+}
+
+void LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex index) {
+  leaves_.push_back({.index = std::move(index), .segment = segment, .entry = entry});
+  leaves_.back().position = std::prev(leaves_.end());
+  entry.leaf->cached = &leaves_.back();
+  UpdateSize(leaves_.back());
+}
+
+BlockIndex LeafCache::RemoveLeaf(Leaf& leaf) {
+  CachedLeaf* const cached = std::exchange(leaf.cached, nullptr);
+  if (cached == nullptr) return {};
+  BlockIndex index = std::move(cached->index);
+  size_ -= cached->size;
+  leaves_.erase(cached->position);
+  return index;
+}
+
+void LeafCache::UpdateSize(CachedLeaf& cached) {
+  size_ -= std::exchange(cached.size, cached.index.EstimateMemorySize() + kCachedLeafOverhead);
+  size_ += cached.size;
+  SetLimit(limit_bytes_);
+}
+
+IndexPin LeafCache::PinBlocks(SegmentId segment, BlockRange blocks) {
+  if (pins_.size() == pins_.capacity()) RemoveExpiredPins();
+  IndexPin pin = std::make_shared<BlockRange>(blocks);
+  pins_.emplace_back(segment, pin);
+  return pin;
+}
+
+bool LeafCache::IsPinned(SegmentId segment, BlockRange blocks) const {
+  return std::ranges::any_of(pins_, [&](const auto& entry) {
+    const IndexPin pin = entry.first == segment ? entry.second.lock() : nullptr;
+    return pin != nullptr && AreOverlapping(*pin, blocks);
+  });
+}
+
+void LeafCache::RemoveExpiredPins() {
+  std::erase_if(pins_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+void LeafCache::EvictLeaves() {
+  RemoveExpiredPins();
+  // A lower limit can take many thousand evictions.
+  constexpr size_t kMaxStepCount = 4096;
+  const bool visits_all_leaves = 2 * leaves_.size() <= kMaxStepCount;
+  for (size_t count = std::min(2 * leaves_.size(), kMaxStepCount);
+       count > 0 && size_ > limit_bytes_; --count) {
+    CachedLeaf& cached = leaves_.front();
+    if (std::exchange(cached.is_referenced, false) ||
+        IsPinned(cached.segment, cached.entry.blocks)) {
+      leaves_.splice(leaves_.end(), leaves_, leaves_.begin());
+    } else {
+      RemoveLeaf(*cached.entry.leaf);
+    }
+  }
+  if (size_ <= limit_bytes_) return;
+  retry_timer_.StartIfIdle(visits_all_leaves ? kEvictionRetryDelay : 1ms,
+                           [this] { EvictLeaves(); });
+}
+
+}  // namespace petal::blockstore

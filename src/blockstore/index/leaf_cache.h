@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+
+#include "blockstore/index/leaf_directory.h"
+#include "runtime/event_loop.h"
+
+namespace petal::blockstore {
+
+// The decoded records of a leaf's block and delta. The log holds every change, so none is dirty.
+struct CachedLeaf {
+  BlockIndex index;
+  bool is_referenced = false;
+  uint64_t size = 0;
+  SegmentId segment;
+  LeafEntry entry;
+  std::list<CachedLeaf>::iterator position;
+};
+
+// The resident leaves. It evicts in the order of CLOCK, and only from the event loop.
+class LeafCache {
+ public:
+  explicit LeafCache(EventLoop& loop) : eviction_timer_(loop), retry_timer_(loop) {}
+
+  uint64_t GetSize() const { return size_; }
+  bool HasSpace() const { return size_ < limit_bytes_ / 2; }
+  void SetLimit(uint64_t limit_bytes);
+
+  // Makes a leaf resident. `block` is its verified block, or empty if it has none. Returns false if
+  // that or its delta is malformed.
+  bool InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block);
+  void InsertLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex index);
+  // Returns the leaf's records; none if it is not resident.
+  BlockIndex RemoveLeaf(Leaf& leaf);
+  // Call after changing cached.index.
+  void UpdateSize(CachedLeaf& cached);
+
+  // Exempts the present and future leaves of `blocks` from eviction.
+  IndexPin PinBlocks(SegmentId segment, BlockRange blocks);
+  bool IsPinned(SegmentId segment, BlockRange blocks) const;
+
+ private:
+  void RemoveExpiredPins();
+  void EvictLeaves();
+
+  std::list<CachedLeaf> leaves_;  // The next to evict is first.
+  std::vector<std::pair<SegmentId, IndexPin::weak_type>> pins_;
+  uint64_t size_ = 0;
+  uint64_t limit_bytes_ = 64 * kMiB;
+  FreeQueue replaced_entries_;
+  Timer eviction_timer_;
+  Timer retry_timer_;
+};
+
+}  // namespace petal::blockstore

@@ -1,0 +1,139 @@
+#include "blockstore/index/leaf_codec.h"
+
+#include "protocol/geometry.h"
+
+namespace petal::blockstore {
+namespace {
+
+// The low bits of a run's header. The others hold its block count.
+constexpr uint64_t kNewLayerFlag = 1;
+constexpr uint64_t kTombstoneFlag = 2;
+constexpr int kRunFlagCount = 2;
+
+// Calls `function(begin, end)` for each maximal range of members.
+template <typename Function>
+void ForEachRange(const BlockMask& mask, Function function) {
+  const BlockMask others = BlockMask::MakeRange(0, kPageBlockCount) - mask;
+  for (uint32_t begin = mask.FindNext(0); begin < kPageBlockCount;) {
+    const uint32_t end = others.FindNext(begin);
+    function(begin, end);
+    begin = mask.FindNext(end);
+  }
+}
+
+// A copy continues from the same state, once the output has its former size again.
+class PatchEncoder {
+ public:
+  PatchEncoder(BlockRange blocks, Layer first_layer, ByteVector& output)
+      : output_(&output), first_layer_(first_layer), layer_(first_layer), block_(blocks.begin) {
+    AppendVarint(output, blocks.begin);
+    AppendVarint(output, blocks.GetCount());
+    AppendVarint(output, first_layer);
+  }
+
+  void AddPages(const IndexPage& page, BlockRange blocks) {
+    for (const PageLayer& layer : page.GetLayers()) {
+      if (layer.layer < first_layer_) continue;
+      if (layer.entries.IsEmpty() && layer.tombstones.GetCount() == kPageBlockCount) {
+        AddRun(blocks, layer.layer, kTombstoneFlag);
+        continue;
+      }
+      for (uint64_t start = GetPageStart(blocks.begin); start < blocks.end;
+           start += kPageBlockCount) {
+        AddPageLayer(layer, start, BlockIndex::GetPageMask(start, blocks));
+      }
+    }
+  }
+
+ private:
+  void AddPageLayer(const PageLayer& layer, uint64_t page_start, const BlockMask& mask) {
+    ForEachRange(layer.stored & mask, [&](uint32_t begin, uint32_t end) {
+      AddRun({page_start + begin, page_start + end}, layer.layer, 0);
+      size_t offset = output_->size();
+      output_->resize(offset + (end - begin) * sizeof(IndexEntry));
+      for (uint32_t i = layer.GetEntryIndex(begin); offset < output_->size();
+           ++i, offset += sizeof(IndexEntry)) {
+        std::memcpy(&(*output_)[offset], &layer.entries[i], sizeof(IndexEntry));
+      }
+    });
+    if (layer.tombstones.IsEmpty()) return;
+    ForEachRange(layer.tombstones & mask, [&](uint32_t begin, uint32_t end) {
+      AddRun({page_start + begin, page_start + end}, layer.layer, kTombstoneFlag);
+    });
+  }
+
+  void AddRun(BlockRange blocks, Layer layer, uint64_t flags) {
+    const bool is_new_layer = std::exchange(layer_, layer) != layer;
+    AppendVarint(*output_,
+                 blocks.GetCount() << kRunFlagCount | flags | (is_new_layer ? kNewLayerFlag : 0));
+    AppendDifference(*output_, std::exchange(block_, blocks.end), blocks.begin);
+    if (is_new_layer) AppendVarint(*output_, layer);
+  }
+
+  ByteVector* output_;
+  Layer first_layer_;
+  // Of the last run, and its end.
+  Layer layer_;
+  uint64_t block_;
+};
+
+}  // namespace
+
+void EncodePatch(const IndexView& index, BlockRange blocks, Layer first_layer, ByteVector& output) {
+  PatchEncoder encoder(blocks, first_layer, output);
+  index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+    encoder.AddPages(page, run_blocks);
+    return true;
+  });
+  AppendVarint(output, 0);
+}
+
+uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size) {
+  ByteVector bytes;
+  PatchEncoder encoder(blocks, 0, bytes);
+  uint64_t end = blocks.end;
+  index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+    const auto measure_patch = [&, start = encoder, size = bytes.size()](uint64_t end_block) {
+      bytes.resize(size);
+      encoder = start;
+      encoder.AddPages(page, {run_blocks.begin, end_block});
+      return bytes.size() + 1;
+    };
+    if (measure_patch(run_blocks.end) <= max_size) return true;
+    end = run_blocks.begin;
+    for (uint64_t limit = run_blocks.end; limit - end > 1;) {
+      const uint64_t middle = end + (limit - end) / 2;
+      (measure_patch(middle) <= max_size ? end : limit) = middle;
+    }
+    const uint64_t stripe_start = end - end % kStripeBlocks;
+    if (stripe_start >= run_blocks.begin && measure_patch(stripe_start) >= max_size / 2)
+      end = stripe_start;
+    return false;
+  });
+  return std::max(end, blocks.begin + 1);
+}
+
+bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockIndex& index, FreeQueue& replaced) {
+  BlockRange blocks = {reader.ReadVarint()};
+  blocks.end = blocks.begin + reader.ReadVarint();
+  auto layer = static_cast<Layer>(reader.ReadVarint());
+  if (!ContainsRange(bounds, blocks)) return false;
+  index.Erase(blocks, {.begin = layer}, replaced);
+  for (BlockRange run = {blocks.begin, blocks.begin};;) {
+    const uint64_t header = reader.ReadVarint();
+    if (header == 0) return reader.IsValid();
+    run.begin = reader.ReadDifference(run.end);
+    run.end = run.begin + (header >> kRunFlagCount);
+    if ((header & kNewLayerFlag) != 0) layer = reader.ReadVarint();
+    if (!ContainsRange(blocks, run) || run.GetCount() == 0) return false;
+    if ((header & kTombstoneFlag) != 0) {
+      index.PutTombstones(run, layer, replaced);
+      continue;
+    }
+    const ByteSpan entries = reader.ReadBytes(run.GetCount() * sizeof(IndexEntry));
+    if (!reader.IsValid() || run.end > GetPageStart(run.begin) + kPageBlockCount) return false;
+    index.PutEntries(run.begin, layer, entries);
+  }
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,24 @@
+#include "blockstore/index/leaf_summary.h"
+
+namespace petal::blockstore {
+
+void LeafSummary::AddPages(const BlockIndex& index, BlockRange blocks) {
+  index.VisitRuns(blocks, [this](const IndexPage& page, BlockRange run_blocks) {
+    flags |= kRecordFlag;
+    highest_layer = std::max(highest_layer, page.GetLayers().back().layer);
+    for (const PageLayer& layer : page.GetLayers()) {
+      if (page.GetLayers().size() > 1 || !layer.tombstones.IsEmpty()) flags |= kCollectableFlag;
+      if (layer.entries.IsEmpty()) continue;
+      flags |= kEntryFlag;
+      last_block = std::max<uint32_t>(last_block,
+                                      GetPageStart(run_blocks.begin) + layer.stored.FindEnd() - 1);
+      if (layer.entries.GetSize() == layer.data_block_count) continue;
+      for (uint32_t i = 0; i < layer.entries.GetSize(); ++i) {
+        if (layer.entries[i].GetKind() == RecordKind::kDamaged) flags |= kDamageFlag;
+      }
+    }
+    return true;
+  });
+}
+
+}  // namespace petal::blockstore
