@@ -6,9 +6,9 @@
 
 #include "base/coverage.h"
 #include "client/export_table.h"
-#include "client/routing/call_relay.h"
+#include "client/routing/gateway_proxy.h"
+#include "client/routing/standby_connector.h"
 #include "client/routing/suspect_reporter.h"
-#include "client/routing/tunnel_carrier.h"
 #include "client/saved_client.pb.h"
 #include "client/saved_context.h"
 #include "client/session_table.h"
@@ -190,7 +190,8 @@ class ClientNode final : public Client,
   pb::Request BuildHeartbeat() override {
     pb::Request request;
     request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
-    request.mutable_gateway_heartbeat()->set_server_sample_size(carrier_.GetServerSampleSize());
+    request.mutable_gateway_heartbeat()->set_server_sample_size(
+        standby_connector_.GetServerSampleSize());
     for (const auto& [id, session] : sessions_.GetSessions()) {
       session.AddProblems(*request.mutable_gateway_heartbeat());
     }
@@ -203,7 +204,7 @@ class ClientNode final : public Client,
   }
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
-    if (response.has_server_sample()) carrier_.SetServerSample(response.server_sample());
+    if (response.has_server_sample()) standby_connector_.SetServerSample(response.server_sample());
     context_.GetSecondServerWatch().SetReport(response.has_server_reachability()
                                                   ? std::optional(response.server_reachability())
                                                   : std::nullopt);
@@ -254,7 +255,7 @@ class ClientNode final : public Client,
           std::move(responder)));
     }
     if (request.has_relay_call())
-      return call_relay_.ForwardCall(request.relay_call(), std::move(responder));
+      return proxy_.ForwardCall(request.relay_call(), std::move(responder));
     if (request.has_list_owned_segments()) return responder.Send(sessions_.ListOwnedSegments());
     if (request.has_seal_owned_segments())
       responder.Send(sessions_.SealSegments(request.seal_owned_segments()));
@@ -264,7 +265,7 @@ class ClientNode final : public Client,
     sessions_.HandleReply(reply, payload);
   }
 
-  ChannelList ListCarriers() override {
+  ChannelList ListTunnelProxies() override {
     ChannelList channels;
     for (const auto& [address, link] : context_.GetLinks()) {
       if (link.GetChannel()) channels.push_back(link.GetChannel());
@@ -273,37 +274,37 @@ class ClientNode final : public Client,
   }
 
   std::unique_ptr<Stream> ConnectForServer(const std::string& address) override {
-    return carrier_.ConnectForServer(address);
+    return proxy_.ConnectForServer(address);
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
     Responder responder(channel, request);
     if (request.has_find_path())
-      return carrier_.AnswerPathQuery(request.find_path(), std::move(responder));
-    if (request.has_relay_call())
-      call_relay_.ForwardCall(request.relay_call(), std::move(responder));
+      return proxy_.AnswerPathQuery(request.find_path(), std::move(responder));
+    if (request.has_relay_call()) proxy_.ForwardCall(request.relay_call(), std::move(responder));
   }
 
   void HandleLinkLoss(ServerLink& link) override {
     for (auto& [id, session] : sessions_.GetSessions()) session.HandleLinkLoss(link);
   }
 
-  PathFinder::Usage GetUsage(const std::string& address) override {
-    return context_.GetSecondServerWatch().NeedsPathSearch(address) ? PathFinder::Usage::kInWriteSet
-                                                                    : GetSegmentUsage(address);
+  ServerRouter::Usage GetUsage(const std::string& address) override {
+    return context_.GetSecondServerWatch().NeedsPathSearch(address)
+               ? ServerRouter::Usage::kInWriteSet
+               : GetSegmentUsage(address);
   }
 
-  PathFinder::Usage GetSegmentUsage(const std::string& address) {
-    auto usage = PathFinder::Usage::kNone;
+  ServerRouter::Usage GetSegmentUsage(const std::string& address) {
+    auto usage = ServerRouter::Usage::kNone;
     for (auto& [id, session] : sessions_.GetSessions()) {
       for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
         const SegmentView& view = session.FindSegment(index)->GetView();
         for (const ReplicaEntry& entry : view.config.replicas) {
           if (view.GetAddress(entry) != address) continue;
-          if (entry.IsInWriteSet() || call_relay_.HasRecentFailure(address) ||
-              carrier_.IsAwaited(address))
-            return PathFinder::Usage::kInWriteSet;
-          usage = PathFinder::Usage::kOffline;
+          if (entry.IsInWriteSet() || proxy_.HasRecentFailure(address) ||
+              standby_connector_.IsAwaited(address))
+            return ServerRouter::Usage::kInWriteSet;
+          usage = ServerRouter::Usage::kOffline;
         }
       }
     }
@@ -313,7 +314,7 @@ class ClientNode final : public Client,
   void ReportSuspect(Suspicion suspicion) override {
     // Other gateways may still use a server that this one only watches.
     if (context_.GetSecondServerWatch().IsWatching(suspicion.address) &&
-        GetSegmentUsage(suspicion.address) != PathFinder::Usage::kInWriteSet)
+        GetSegmentUsage(suspicion.address) != ServerRouter::Usage::kInWriteSet)
       return;
     suspect_reporter_.Report(std::move(suspicion));
   }
@@ -324,11 +325,11 @@ class ClientNode final : public Client,
   ClientContext context_;
   LeaderLink leader_;
   SuspectReporter suspect_reporter_{node_, leader_};
-  CallRelay call_relay_{context_};
+  GatewayProxy proxy_{context_, node_.network, leader_};
   UpdatePosition last_update_ = options_.earlier_update;
   SessionTable sessions_{context_, leader_, options_};
-  TunnelCarrier carrier_{context_, node_.network, leader_, sessions_.GetSessions(),
-                         options_.known_servers.get()};
+  StandbyConnector standby_connector_{context_, leader_, sessions_.GetSessions(),
+                                      options_.known_servers.get()};
   ExportTable exports_{context_};
   std::vector<Callback> ready_callbacks_;
   Callback on_exports_changed_;

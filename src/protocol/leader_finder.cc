@@ -116,24 +116,24 @@ bool LeaderFinder::IsNeedlessRelay(const Channel& channel) const {
          entry->second.HasAnswered();
 }
 
-void LeaderFinder::OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier) {
-  offered_tunnel_ = std::move(channel);
-  offered_route_ = {std::move(carrier.path), std::move(carrier.channel)};
+void LeaderFinder::OfferTunnel(RoutedChannel tunnel) {
+  offered_tunnel_ = std::move(tunnel.channel);
+  offered_route_ = std::move(tunnel.route);
   if (const std::shared_ptr<Search> search = search_.lock()) search->done.GetSetter()(true);
 }
 
 void LeaderFinder::SetRoute(Route route) {
   route_ = std::move(route);
-  std::erase_if(carriers_, [this](const auto& entry) {
+  std::erase_if(tunnel_proxies_, [this](const auto& entry) {
     return std::ranges::count(addresses_, entry.first) == 0;
   });
-  const pb::Path& path = route_.path;
-  carriers_[path.relay_address().empty() ? path.address() : path.relay_address()] = route_.carrier;
+  tunnel_proxies_[route_.relay_address.empty() ? route_.address : route_.relay_address] =
+      route_.tunnel_proxy;
 }
 
 std::unique_ptr<Stream> LeaderFinder::ConnectTransport(const std::string& address) {
-  const auto entry = carriers_.find(address);
-  if (entry == carriers_.end()) return nullptr;
+  const auto entry = tunnel_proxies_.find(address);
+  if (entry == tunnel_proxies_.end()) return nullptr;
   return entry->second ? entry->second->OpenTunnel(address)
                        : node_.network.ConnectTransport(address);
 }
@@ -215,10 +215,9 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   }
   if (search->leader) {
     timeout_ = std::max(node_.GetTiming().ScaleLeaderTimeout(kMinTimeout), timeout_ / 2);
-    Route route;
-    route.path.set_address(search->leader_address);
+    Route route{search->leader_address};
     for (const auto& [path, connection] : connections_) {
-      if (connection.channel == search->leader) route.path.set_relay_address(path.second);
+      if (connection.channel == search->leader) route.relay_address = path.second;
     }
     SetRoute(std::move(route));
     std::erase_if(connections_, [](const auto& entry) { return !entry.first.second.empty(); });

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/carrier_search.h"
+#include "protocol/routing/proxy_search.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -30,10 +30,10 @@ class LeaderFinder {
   // The next call returns the same channel if it is still open and its server still leads.
   Task<StatusOr<std::shared_ptr<Channel>>> Connect();
 
-  // Makes the running or the next call of Connect return `channel`, a tunnel through `carrier`.
-  void OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier);
+  // Makes the running or the next call of Connect return `tunnel`.
+  void OfferTunnel(RoutedChannel tunnel);
   // Whether the last channel that Connect returned is a tunnel.
-  bool UsesTunnel() const { return route_.carrier != nullptr; }
+  bool UsesTunnel() const { return route_.tunnel_proxy != nullptr; }
   // Opens a transport connection on the latest path of Connect whose first metadata server was at
   // `address`, or returns null. A peer's tunnel can outlast this node's use of a path, and the
   // tunnels inside it name the same address.
@@ -59,16 +59,11 @@ class LeaderFinder {
   void SetAddresses(const google::protobuf::RepeatedPtrField<std::string>& members);
 
   // The address of the leader that Connect last found.
-  const std::string& GetLeaderAddress() const { return route_.path.address(); }
-  const pb::Path& GetPath() const { return route_.path; }
+  const std::string& GetLeaderAddress() const { return route_.address; }
+  const Route& GetRoute() const { return route_; }
 
  private:
   struct Search;
-  struct Route {
-    pb::Path path;
-    // Null unless it is a tunnel.
-    std::shared_ptr<Channel> carrier;
-  };
   struct Connection {
     std::shared_ptr<Channel> channel;
     // Of the oldest request that may be unanswered.
@@ -100,8 +95,8 @@ class LeaderFinder {
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   Route route_;
-  // Route::carrier of the present and earlier routes, by their first metadata server.
-  std::map<std::string, std::shared_ptr<Channel>> carriers_;
+  // Route::tunnel_proxy of the present and earlier routes, by their first metadata server.
+  std::map<std::string, std::shared_ptr<Channel>> tunnel_proxies_;
   std::shared_ptr<Channel> offered_tunnel_;
   Route offered_route_;
   // By address and relay address.

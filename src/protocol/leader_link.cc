@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/routing/route_race.h"
 
 namespace petal {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kMinUrgentTimeout = 500ms;
 constexpr Duration kRefreshInterval = 10s;
 // The leader's answer may be this late before the node looks for a tunnel.
 constexpr Duration kPathTimeout = 100ms;
+// Between the starts of two attempts to open a tunnel.
+constexpr Duration kTunnelAttemptDelay = 350ms;
 
 }  // namespace
 
@@ -52,34 +55,44 @@ Task<> LeaderLink::WatchPath() {
   }
 }
 
-Task<> LeaderLink::SwitchToTunnel() {
+Task<RouteResult> LeaderLink::TestTunnel(Time contact_time) {
   const Timing& timing = node_.GetTiming();
-  const Time contact_time = GetContactTime();
+  const Duration timeout = timing.ScaleLeaderTimeout(kTunnelTimeout);
   pb::FindPath query;
   if (!channel_) {
     for (const std::string& address : finder_.ListReachedAddresses())
       query.add_reached_addresses(address);
   }
-  Future<std::optional<Carrier>> search = FindCarrier(node_, delegate_.ListCarriers(), query);
-  const std::optional<Carrier> carrier = co_await search;
-  if (!carrier) co_return;
-  // A leader that was only busy answers this node soon after the carrier.
+  Future<std::optional<Route>> search =
+      FindTunnelProxy(node_, delegate_.ListTunnelProxies(), query, timeout / 4);
+  const std::optional<Route> route = co_await search;
+  if (!route) co_return std::nullopt;
+  // A leader that was only busy answers this node soon after the proxy.
   if (!finder_.UsesTunnel()) co_await Sleep(node_.loop, timing.ScaleLeaderTimeout(kPathTimeout));
-  if (GetContactTime() != contact_time) co_return;
+  if (GetContactTime() != contact_time) co_return std::nullopt;
 
-  const pb::Path& path = carrier->path;
-  const auto tunnel = Channel::Connect(node_, pb::ROLE_METADATA, path.address(),
-                                       path.relay_address(), carrier->channel.get());
+  const auto tunnel = ConnectOnRoute(node_, pb::ROLE_METADATA, *route);
   pb::Request request;
   request.mutable_find_leader();
-  const CallResult result =
-      co_await tunnel->Call(request, timing.ScaleLeaderTimeout(kMinUrgentTimeout));
-  if (!result.ok() || !result->leader_hint().is_leader() || GetContactTime() != contact_time)
-    co_return;
+  const CallResult result = co_await tunnel->Call(request, timeout);
+  if (!result.ok() || !result->leader_hint().is_leader()) co_return std::nullopt;
+  co_return RoutedChannel{tunnel, *route};
+}
+
+Task<> LeaderLink::SwitchToTunnel() {
+  const Time contact_time = GetContactTime();
+  RouteRace race(node_.loop);
+  RouteResult tunnel;
+  do {
+    race.StartAttempt(TestTunnel(contact_time));
+    tunnel = co_await race.WaitForWinner(node_.GetTiming().ScaleLeaderTimeout(kTunnelAttemptDelay));
+    if (GetContactTime() != contact_time) co_return;
+  } while (!tunnel && race.GetPendingCount() != 0);
+  if (!tunnel) co_return;
   MarkCovered("leader_link.tunnel");
-  spdlog::warn("the leader at {} answers only through {}", path.address(),
-               carrier->channel->GetPeer().name());
-  finder_.OfferTunnel(tunnel, *carrier);
+  spdlog::warn("the leader at {} answers only through {}", tunnel->route.address,
+               tunnel->route.tunnel_proxy->GetPeer().name());
+  finder_.OfferTunnel(*std::move(tunnel));
   if (channel_) channel_->Close(absl::UnavailableError("the leader is silent"));
   RequestHeartbeat();
 }
@@ -215,7 +228,7 @@ Task<Status> LeaderLink::RunSession() {
     if (!result.ok()) co_return result.status();
     delegate_.HandleHeartbeatResponse(*result);
     for (Responder& query : std::exchange(path_queries_, {}))
-      query.Send(MakePathResponse(finder_.GetPath()));
+      query.Send(MakePathResponse(finder_.GetRoute()));
     co_await WaitForWork(node_.GetTiming().heartbeat_interval);
   }
 }

@@ -25,7 +25,7 @@ class LeaderLink {
     virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
     // Returns the channels on which the peer serves AnswerPathQuery and ConnectForPeer.
-    virtual ChannelList ListCarriers() { return {}; }
+    virtual ChannelList ListTunnelProxies() { return {}; }
   };
 
   // A heartbeat follows this many views at once; the leader paces bulk changes by that.
@@ -91,6 +91,8 @@ class LeaderLink {
   Task<> WatchPath();
   // Moves the session into a tunnel, unless the leader is heard on the present path first.
   Task<> SwitchToTunnel();
+  // Fails if the leader is heard after `contact_time` on the present path.
+  Task<RouteResult> TestTunnel(Time contact_time);
   // Returns after `timeout`, or earlier if there is something to do.
   Task<> WaitForWork(Duration timeout);
   void HandleRequest(Channel& channel, const pb::Request& request);

@@ -3,8 +3,7 @@
 #include <functional>
 
 #include "protocol/node.h"
-#include "storage/peer_pool.h"
-#include "storage/repair/owner_path.h"
+#include "storage/peer_router.h"
 #include "storage/storage_server.h"
 
 namespace petal {
@@ -13,8 +12,7 @@ namespace petal {
 struct StorageContext {
   Node& node;
   const StorageOptions& options;
-  PeerPool& peers;
-  OwnerPath& owner_path;
+  PeerRouter& peers;
   // Sends the next heartbeat at once.
   std::function<void()> request_heartbeat;
 };

@@ -41,9 +41,7 @@ class StorageNode final : public StorageServer,
       : options_(std::move(options)),
         host_(host),
         node_{loop, network, options_.cluster, pb::ROLE_STORAGE, options_.name},
-        peers_(
-            node_, [this] { return ListCarriers(); }, [this] { return leader_.UsesTunnel(); }),
-        context_{node_, options_, peers_, owner_path_, [this] { leader_.RequestHeartbeat(); }},
+        context_{node_, options_, peers_, [this] { leader_.RequestHeartbeat(); }},
         stores_(context_, std::move(devices)),
         listener_(
             node_, [this](Channel& channel) { return AcceptPeer(channel); },
@@ -278,7 +276,7 @@ class StorageNode final : public StorageServer,
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
     stores_.ApplyUpdate(update);
-    owner_path_.SetKey(update.view_key());
+    peers_.SetViewKey(update.view_key());
     recovery_records_.ApplyUpdate(update);
   }
 
@@ -292,7 +290,6 @@ class StorageNode final : public StorageServer,
     };
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
-        owner_path_.AddGateway(channel);
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
         handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
         handlers.on_tunnel = std::bind_front(&StorageNode::ConnectForGateway, this);
@@ -309,7 +306,7 @@ class StorageNode final : public StorageServer,
     }
   }
 
-  ChannelList ListCarriers() override { return listener_.ListChannels(pb::ROLE_GATEWAY); }
+  ChannelList ListTunnelProxies() override { return listener_.ListChannels(pb::ROLE_GATEWAY); }
 
   // A gateway that reaches this server only through a relay extends other servers' tunnels to it.
   std::unique_ptr<Stream> ConnectForGateway(const std::string& address) {
@@ -386,12 +383,6 @@ class StorageNode final : public StorageServer,
       leader_.FollowLeader(request.announce_leader());
       responder.SendStatus(absl::OkStatus());
     }
-  }
-
-  bool IsLeaderSilent() {
-    const std::shared_ptr<Channel> channel = leader_.GetChannel();
-    return !channel || node_.loop.GetTime() - channel->GetLastReceiveTime() >
-                           2 * node_.GetTiming().heartbeat_interval;
   }
 
   template <typename Query>
@@ -487,8 +478,7 @@ class StorageNode final : public StorageServer,
   const StorageOptions options_;
   DeviceHost& host_;
   Node node_;
-  PeerPool peers_;
-  OwnerPath owner_path_{node_, peers_, [this] { return IsLeaderSilent(); }};
+  PeerRouter peers_{node_, leader_, [this] { return ListTunnelProxies(); }};
   StorageContext context_;
   StoreSet stores_;
   size_t booting_count_ = 0;

@@ -35,7 +35,7 @@ void LinkMonitor::RecordRoundTrip(Duration latency) {
 
 void LinkMonitor::HandleFailedConnection(ServerLink& link) {
   delegate_.ReportSuspect({.address = link.GetAddress()});
-  if (node_.loop.GetTime() - link.GetFailureTime() >= GetFailoverTime()) paths_.StartSearch(link);
+  if (node_.loop.GetTime() - link.GetFailureTime() >= GetFailoverTime()) router_.StartSearch(link);
 }
 
 void LinkMonitor::CheckLinks() {
@@ -56,14 +56,18 @@ bool LinkMonitor::CheckSilence(ServerLink& link) {
   Duration& silence = silences_[&link];
   silence = std::min(silence + GetCheckInterval(), link.GetSilence());
   if (silence < timing.suspicion_timeout / 2) return false;
-  if (paths_.IsSearching(link)) return true;
-  link.SendPing();
   const Duration ping_timeout = std::max(timing.suspicion_timeout / 2,
                                          std::min(kLateFactor * round_trip_, timing.probe_timeout));
-  if (silence >= timing.suspicion_timeout / 2 + ping_timeout)
-    delegate_.ReportSuspect({.address = link.GetAddress()});
-  const bool is_queued = link.GetChannel()->IsHandshaking() && silence < kQueuedHandshakeTimeout;
-  if (silence >= GetFailoverTime() && !is_queued) paths_.StartSearch(link);
+  const Duration report_silence = timing.suspicion_timeout / 2 + ping_timeout;
+  link.SendPing();
+  if (silence < report_silence) return true;
+  delegate_.ReportSuspect({.address = link.GetAddress()});
+  if (router_.IsSearching(link)) return true;
+  // By three times that silence, the leader has bypassed a server that does not answer it either.
+  Duration search_silence = std::min(3 * report_silence, GetFailoverTime());
+  if (link.CheckTransferProgress()) search_silence = GetFailoverTime();
+  if (link.GetChannel()->IsHandshaking()) search_silence = kQueuedHandshakeTimeout;
+  if (silence >= search_silence) router_.StartSearch(link);
   return true;
 }
 

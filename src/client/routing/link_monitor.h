@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "client/routing/path_finder.h"
 #include "client/routing/server_link.h"
+#include "client/routing/server_router.h"
 
 namespace petal {
 
@@ -18,10 +18,13 @@ namespace petal {
 // that the leader does not bypass.
 class LinkMonitor final : private ServerLink::Observer {
  public:
-  class Delegate : public ServerLink::Delegate, public PathFinder::Delegate {};
+  class Delegate : public ServerLink::Delegate, public ServerRouter::Delegate {};
 
   LinkMonitor(Node& node, Delegate& delegate)
-      : node_(node), delegate_(delegate), paths_(node, delegate, links_), check_timer_(node.loop) {}
+      : node_(node),
+        delegate_(delegate),
+        router_(node, delegate, links_),
+        check_timer_(node.loop) {}
 
   // The reference stays valid.
   ServerLink& GetLink(const std::string& address);
@@ -32,7 +35,7 @@ class LinkMonitor final : private ServerLink::Observer {
   void HandleBusyLink(ServerLink& link) override;
   void RecordRoundTrip(Duration latency) override;
   void HandleFailedConnection(ServerLink& link) override;
-  void StartPathSearch(ServerLink& link) override { paths_.StartSearch(link); }
+  void StartPathSearch(ServerLink& link) override { router_.StartSearch(link); }
 
   Duration GetCheckInterval() const { return node_.GetTiming().suspicion_timeout / 4; }
   // By then the leader has bypassed a server that is really down.
@@ -46,7 +49,7 @@ class LinkMonitor final : private ServerLink::Observer {
   Node& node_;
   Delegate& delegate_;
   std::map<std::string, ServerLink> links_;
-  PathFinder paths_;
+  ServerRouter router_;
   // The links that have had a request since the last check, and the silence of each, without the
   // time for which this thread was blocked.
   std::vector<ServerLink*> busy_links_;

@@ -29,9 +29,12 @@ Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, Segme
                             pb::Request request) {
   const Replica* replica = store.FindReplica(segment);
   const SegmentView no_view;
-  return store.GetContext().owner_path.CallReplica(
+  const bool is_urgent =
+      replica != nullptr && (replica->IsSealed() || replica->GetView().config.HasMergingReplica());
+  return store.GetContext().peers.CallReplica(
       replica != nullptr ? replica->GetView() : no_view, source.store, source.address,
-      std::move(request), kCallTimeout);
+      std::move(request), kCallTimeout,
+      is_urgent ? PeerRouter::Priority::kUrgent : PeerRouter::Priority::kBackground);
 }
 
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,

@@ -96,13 +96,17 @@ bool SimulatedNetwork::HasLink(const std::string& source, const std::string& des
     return !blocked_links_.contains(link) &&
            interruption_end_times_[link] <= simulation_.GetElapsedTime();
   };
-  return !GetHost(destination).refuses_connections && is_open(GetLink(source, destination)) &&
-         is_open(GetLink(destination, source));
+  return !GetHost(destination).refuses_connections &&
+         !GetHost(destination).refused_hosts.contains(source) &&
+         is_open(GetLink(source, destination)) && is_open(GetLink(destination, source));
 }
 
 void SimulatedNetwork::Heal() {
   blocked_links_.clear();
-  for (auto& [name, host] : hosts_) host.blocks_tunnels = false;
+  for (auto& [name, host] : hosts_) {
+    host.blocks_tunnels = false;
+    host.refused_hosts.clear();
+  }
   RetransmitHeldPackets();
 }
 

@@ -44,6 +44,7 @@ struct SimulatedHost {
   bool is_powered = true;
   bool refuses_connections = false;
   bool blocks_tunnels = false;
+  std::set<std::string> refused_hosts;
   double loss_probability = 0;
   std::map<std::string, std::weak_ptr<Network::AcceptCallback>> listeners_by_port;
 };
@@ -97,6 +98,10 @@ class SimulatedNetwork {
 
   // Makes `host` refuse new connections although it listens, as a firewall's REJECT rule does.
   void RefuseConnections(const std::string& host) { GetHost(host).refuses_connections = true; }
+  // The same only for those of `source`, and until Heal.
+  void RefuseConnections(const std::string& host, const std::string& source) {
+    GetHost(host).refused_hosts.insert(source);
+  }
 
   // Resets every connection of `host`, dropping the data in flight.
   void ResetConnections(const std::string& host);

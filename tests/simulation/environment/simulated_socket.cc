@@ -181,7 +181,9 @@ void SimulatedSocket::ReceivePacket(const Packet& packet) {
 
 void SimulatedSocket::ReceiveConnect(const std::string& port) {
   const std::weak_ptr<Network::AcceptCallback> listener = host_->listeners_by_port[port];
-  if (listener.expired() || host_->refuses_connections) return SendPacket(PacketKind::kRefuse);
+  if (listener.expired() || host_->refuses_connections ||
+      host_->refused_hosts.contains(peer_->host_->name))
+    return SendPacket(PacketKind::kRefuse);
   is_open_ = true;
   is_established_ = true;
   SendPacket(PacketKind::kAccept);

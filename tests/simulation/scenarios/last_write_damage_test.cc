@@ -361,6 +361,8 @@ TEST_P(AdmittedWriteTest, RepairLeavesItsSpace) {
   const Version start_version = GetProgress(*left_).last;
   ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, GetParam()}));
   ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*left_).last > start_version; }, 5s));
+  // A relay is no faster.
+  network_.SetLinkLatency(GetGateway(0).GetName(), left_->GetName(), 250ms);
   const auto get_percentage = [&] {
     const StoreUsage usage = GetStore(*right_).GetUsage();
     return 100 * usage.used_bytes / usage.capacity_bytes;

@@ -277,7 +277,7 @@ TEST_F(MergeSourceTest, DiscardedMergeKeepsTheLastIntactCopy) {
   simulation_.RunFor(1s);
   // The merge runs under the seal, and is interrupted before its first batch.
   cluster_.PartitionFromMetadata(GetGateway(0));
-  network_.Partition({right_->GetName()}, {spare_->GetName()});
+  network_.RefuseConnections(spare_->GetName(), right_->GetName());
   right_->Start();
   ASSERT_OK(cluster_.WaitForMark("repair.merge"));
   spare_->Kill();

@@ -36,7 +36,7 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   // Without the owner's watermark, the merge cannot be deferred.
   cluster_.PartitionFromMetadata(GetGateway(0));
   // The replay of the spare's last write fails on the direct path, and a relayed merge follows.
-  network_.Partition({right_->GetName()}, {spare.GetName()});
+  network_.RefuseConnections(spare.GetName(), right_->GetName());
   right_->Start();
   ASSERT_OK(cluster_.WaitForMark("repair.merge"));
   simulation_.RunFor(30ms);
@@ -256,13 +256,12 @@ TEST_P(TunnelledSpareTest, TunnelOpensThroughARelayBesideASlowLink) {
   ASSERT_OK(WriteFirstBlock(20s));
 }
 
-TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
+TEST_P(TunnelledSpareTest, TunnelOpensOnASlowLink) {
   network_.Partition({spare_->GetName()}, {survivor_->GetName()});
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   SetSpareLatency(300ms);
   FailOtherServers();
-  const Status status = WriteFirstBlock(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(WriteFirstBlock(20s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Failures, TunnelledSpareTest, ::testing::Bool());

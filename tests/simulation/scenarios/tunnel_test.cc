@@ -1,7 +1,5 @@
 // A node that reaches no metadata server keeps its session through a tunnel.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -216,7 +214,7 @@ TEST_F(TunnelTest, ReturnedServerMergesFromASpareThatOnlyTheGatewayReaches) {
   EXPECT_TRUE(HasReached("repair.merge"));
 }
 
-TEST_F(TunnelTest, KnownBugMergeTriesSilentPathsInTurn) {
+TEST_F(TunnelTest, MergeTriesSilentPathsInParallel) {
   ASSERT_OK(TakeOffline(*left_));
   ASSERT_OK(WriteDisk());
   const StorageNode* spare = FindReplica("spare");
@@ -225,9 +223,7 @@ TEST_F(TunnelTest, KnownBugMergeTriesSilentPathsInTurn) {
   simulation_.RunFor(5s);
   right_->Kill();
   left_->Start();
-  const Status status = RunRequest(kReadDisk, 1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
-  ASSERT_OK(RunRequest(kReadDisk, 3s));
+  ASSERT_OK(RunRequest(kReadDisk, 500ms));
 }
 
 TEST_F(TunnelTest, PartitionedServerFreesTheSpaceOfADeletedDisk) {

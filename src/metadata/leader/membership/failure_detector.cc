@@ -185,8 +185,13 @@ Task<> FailureDetector::WatchForSilence(std::shared_ptr<Round> round, TestTarget
     // A gateway still gets answers, so the peers may show in time that only this link is slow.
     if (probes_.at(target.address).answers_gateway) break;
   }
+  const Timing& timing = context_.node.GetTiming();
+  const Time deadline = context_.GetTime() + timing.probe_timeout;
+  // A new leader has no peer to ask until one has registered.
+  while (sessions_.GetSessions().empty() && context_.GetTime() < deadline)
+    co_await Sleep(context_.node.loop, timing.suspicion_timeout / 4);
   AskPeers(round, target);
-  co_await Sleep(context_.node.loop, context_.node.GetTiming().probe_timeout);
+  co_await Sleep(context_.node.loop, std::max(deadline - context_.GetTime(), Duration::zero()));
   round->FailDirectProbe();
 }
 

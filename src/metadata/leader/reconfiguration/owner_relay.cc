@@ -1,6 +1,7 @@
 #include "metadata/leader/reconfiguration/owner_relay.h"
 
 #include "base/coverage.h"
+#include "protocol/routing/signed_call.h"
 
 namespace petal {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 constexpr Duration kMaxQueueTime = 30min;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPollResultLifetime = 3s;
+
+Task<> DeliverResult(Task<CallResult> call, std::function<void(CallResult)> on_done) {
+  on_done(co_await call);
+}
 
 }  // namespace
 
@@ -29,24 +34,20 @@ Task<CallResult> OwnerRelay::CallStore(DiskId disk, StoreId store, pb::Request r
   if (session == nullptr || state.FindStore(store) == nullptr) {
     co_return absl::UnavailableError("the disk's owner has no session, or the store was removed");
   }
-  pb::RelayedRequest relayed;
-  relayed.set_nonce(context_.node.loop.GetSecretRandom());
-  relayed.set_store(store);
-  relayed.set_incarnation(state.store_boots.at(store).incarnation);
-  *relayed.mutable_request() = std::move(request);
-  pb::Request call;
-  call.mutable_relay_call()->set_address(state.GetAddress(store));
-  call.mutable_relay_call()->set_timeout_ns(timeout.count());
+  SignedCall call{.address = state.GetAddress(store),
+                  .store = store,
+                  .incarnation = state.store_boots.at(store).incarnation,
+                  .request = std::move(request),
+                  .timeout = timeout,
+                  .queue_timeout = kMaxQueueTime};
   context_.view_signer.SetKey(state.view_key);
-  *call.mutable_relay_call()->mutable_request() = context_.view_signer.SignRequest(relayed);
-
   Future<CallResult> answered(context_.node.loop);
-  session->channel->Call(call, timeout + kMaxQueueTime, answered.GetSetter());
-  TaskScope watcher;
-  watcher.Spawn(FailWhenDisconnected(session->name, disk, answered.GetSetter()));
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response, co_await answered);
-  co_return context_.view_signer.VerifyResponse(response.relayed_response(),
-                                                call.relay_call().request());
+  TaskScope tasks;
+  tasks.Spawn(DeliverResult(CallThroughGateway(context_.node.loop, context_.view_signer,
+                                               session->channel, std::move(call)),
+                            answered.GetSetter()));
+  tasks.Spawn(FailWhenDisconnected(session->name, disk, answered.GetSetter()));
+  co_return co_await answered;
 }
 
 Task<> OwnerRelay::FailWhenDisconnected(std::string gateway, DiskId disk,

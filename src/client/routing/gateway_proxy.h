@@ -4,14 +4,21 @@
 #include <string>
 
 #include "client/client_context.h"
+#include "protocol/leader_link.h"
 #include "runtime/semaphore.h"
 
 namespace petal {
 
-// Forwards signed requests to storage servers that their authors cannot reach.
-class CallRelay {
+// Forwards for nodes that reach this gateway but not each other: the tunnels of storage servers,
+// and the signed calls of the leader and of storage servers.
+class GatewayProxy {
  public:
-  explicit CallRelay(ClientContext& context) : context_(context) {}
+  GatewayProxy(ClientContext& context, Network& network, LeaderLink& leader)
+      : context_(context), network_(network), leader_(leader) {}
+
+  void AnswerPathQuery(const pb::FindPath& query, Responder responder);
+  // Returns null unless `address` leads to the leader, or is that of a connected server.
+  std::unique_ptr<Stream> ConnectForServer(const std::string& address);
 
   // Responds with the server's signed response, or with FailedPrecondition if there is none.
   void ForwardCall(const pb::RelayCall& call, Responder responder) {
@@ -33,12 +40,16 @@ class CallRelay {
     Time failure_time = Time::min();
   };
 
+  // Returns null unless the link is established, and a tunnel can follow its path.
+  const ServerLink* FindConnectedLink(const std::string& address) const;
   Task<> RunCall(pb::RelayCall call, Responder responder);
   Task<CallResult> CallServer(const pb::RelayCall& call);
   Task<> FailWhenSilent(std::shared_ptr<Channel> channel,
                         std::function<void(CallResult)> on_failure);
 
   ClientContext& context_;
+  Network& network_;
+  LeaderLink& leader_;
   // By address.
   std::map<std::string, Target> targets_;
   TaskScope tasks_;

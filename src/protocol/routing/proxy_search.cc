@@ -1,4 +1,4 @@
-#include "protocol/carrier_search.h"
+#include "protocol/routing/proxy_search.h"
 
 #include <algorithm>
 
@@ -6,12 +6,11 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxQueryCount = 8;
-constexpr Duration kQueryTimeout = 250ms;
 
 }  // namespace
 
-Future<std::optional<Carrier>> FindCarrier(Node& node, ChannelList peers,
-                                           const pb::FindPath& query) {
+Future<std::optional<Route>> FindTunnelProxy(Node& node, ChannelList peers,
+                                             const pb::FindPath& query, Duration timeout) {
   std::erase_if(peers, [](const std::shared_ptr<Channel>& peer) { return !peer->IsOpen(); });
   // Half are the peers last heard from, because the partition may have cut most of the others.
   std::ranges::stable_sort(peers, std::greater(), &Channel::GetLastReceiveTime);
@@ -21,26 +20,28 @@ Future<std::optional<Carrier>> FindCarrier(Node& node, ChannelList peers,
   }
   peers.resize(query_count);
 
-  Future<std::optional<Carrier>> carrier(node.loop);
-  if (peers.empty()) carrier.GetSetter()(std::nullopt);
+  Future<std::optional<Route>> route(node.loop);
+  if (peers.empty()) route.GetSetter()(std::nullopt);
   pb::Request request;
   *request.mutable_find_path() = query;
   const auto pending_count = std::make_shared<size_t>(query_count);
   for (const std::shared_ptr<Channel>& peer : peers) {
-    peer->Call(request, node.GetTiming().ScaleLeaderTimeout(kQueryTimeout),
+    peer->Call(request, timeout,
                [pending_count, channel = peer.get(),
-                set_carrier = carrier.GetSetter()](const CallResult& result) {
+                set_route = route.GetSetter()](const CallResult& result) {
                  if (result.ok() && result->has_path())
-                   set_carrier(Carrier{channel->shared_from_this(), result->path()});
-                 if (--*pending_count == 0) set_carrier(std::nullopt);
+                   set_route(Route{result->path().address(), result->path().relay_address(),
+                                   channel->shared_from_this()});
+                 if (--*pending_count == 0) set_route(std::nullopt);
                });
   }
-  return carrier;
+  return route;
 }
 
-pb::Response MakePathResponse(const pb::Path& path) {
+pb::Response MakePathResponse(const Route& route) {
   pb::Response response;
-  *response.mutable_path() = path;
+  response.mutable_path()->set_address(route.address);
+  response.mutable_path()->set_relay_address(route.relay_address);
   return response;
 }
 

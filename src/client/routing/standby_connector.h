@@ -8,18 +8,13 @@
 
 namespace petal {
 
-// Lets a storage server that only this gateway reaches open tunnels to the leader and to the
-// gateway's other servers. A server cannot connect to a gateway, so the gateway connects to each
-// server that its disks may need, bypassed ones too.
-class TunnelCarrier {
+// Keeps connections to the servers that the gateway's disks may need, bypassed ones too. A server
+// cannot connect to a gateway, so it can use GatewayProxy only on such a connection.
+class StandbyConnector {
  public:
   // `known_servers` may be null.
-  TunnelCarrier(ClientContext& context, Network& network, LeaderLink& leader,
-                std::map<DiskId, DiskSession>& sessions, ServerAddressCache* known_servers);
-
-  void AnswerPathQuery(const pb::FindPath& query, Responder responder);
-  // Returns null unless `address` leads to the leader, or is that of a connected server.
-  std::unique_ptr<Stream> ConnectForServer(const std::string& address);
+  StandbyConnector(ClientContext& context, const LeaderLink& leader,
+                   std::map<DiskId, DiskSession>& sessions, ServerAddressCache* known_servers);
 
   // Requests wait for a segment that has a replica at `address`.
   bool IsAwaited(const std::string& address) const { return wait_times_.contains(address); }
@@ -29,8 +24,6 @@ class TunnelCarrier {
   void SetServerSample(const pb::AddressList& sample);
 
  private:
-  // Returns null unless the link is established, and a tunnel can follow its path.
-  const ServerLink* FindConnectedLink(const std::string& address) const;
   Task<> ContactNeededServers();
   // The servers to which the gateway is connected may all lack a path to the leader.
   void ContactKnownServer();
@@ -40,8 +33,7 @@ class TunnelCarrier {
   void PingKnownServers();
 
   ClientContext& context_;
-  Network& network_;
-  LeaderLink& leader_;
+  const LeaderLink& leader_;
   std::map<DiskId, DiskSession>& sessions_;
   ServerAddressCache* const known_servers_;
   size_t next_server_index_ = 0;

@@ -1,4 +1,4 @@
-#include "client/routing/path_finder.h"
+#include "client/routing/server_router.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,12 +7,13 @@
 
 #include "base/coverage.h"
 #include "protocol/peer_probe.h"
+#include "protocol/routing/route_race.h"
 
 namespace petal {
 namespace {
 
 // A server is unreachable after this many consecutive rounds in which only other servers answered.
-constexpr int kUnreachableRoundCount = 3;
+constexpr int kUnreachableRoundCount = 2;
 constexpr Duration kDirectRetryInterval = 5s;
 // A relay replaces a slow direct path after this many consecutive tests. One may lose a packet.
 constexpr int kBandwidthTestCount = 2;
@@ -24,31 +25,40 @@ bool IsUsable(const std::shared_ptr<Channel>& channel) {
 
 }  // namespace
 
-void PathFinder::StartSearch(ServerLink& link) {
-  if (searched_links_.insert(&link).second) tasks_.Spawn(Search(link));
+struct ServerRouter::Search {
+  Search(EventLoop& loop, ServerLink& target)
+      : link(target), start_time(loop.GetTime()), race(loop) {}
+
+  bool HasAnswer() const { return link.GetAnswerTime() >= start_time; }
+
+  ServerLink& link;
+  const Time start_time;
+  Time round_time = start_time;
+  // Consecutive rounds in which only other servers have answered.
+  int failed_round_count = 0;
+  ProbeConnection direct;
+  RouteRace race;
+};
+
+void ServerRouter::StartSearch(ServerLink& link) {
+  if (searched_links_.insert(&link).second) tasks_.Spawn(RunSearch(link));
 }
 
-Task<> PathFinder::Search(ServerLink& link) {
+Task<> ServerRouter::RunSearch(ServerLink& link) {
   MarkCovered("client.path_search");
-  EventLoop& loop = node_.loop;
   const std::string& address = link.GetAddress();
-  const Time start_time = loop.GetTime();
-  Time round_time = start_time;
-  ProbeConnection direct;
-  const pb::Request test = MakePing(kPathTestBytes);
-  // The channel of `direct`, once it has answered `test`.
-  const auto tested = std::make_shared<std::weak_ptr<Channel>>();
+  Search search(node_.loop, link);
   std::optional<TaskScope> comparison;
-  for (int failed_round_count = 0; link.GetAnswerTime() < start_time;) {
+  while (!search.HasAnswer()) {
     if (link.CheckTransferProgress()) {
       MarkCovered("client.slow_transfer");
-      failed_round_count = 0;
-      if (!comparison) comparison.emplace().Spawn(SwitchToFasterRelay(link, start_time));
+      search.failed_round_count = 0;
+      if (!comparison) comparison.emplace().Spawn(SwitchToFasterRelay(link, search.start_time));
       delegate_.ReportSuspect({.address = address});
-      co_await Sleep(loop, node_.GetTiming().probe_timeout);
+      co_await Sleep(node_.loop, node_.GetTiming().probe_timeout);
       continue;
     }
-    const bool is_unreachable = failed_round_count >= kUnreachableRoundCount;
+    const bool is_unreachable = search.failed_round_count >= kUnreachableRoundCount;
     // The leader bypasses an unreachable server for as long as the reports continue.
     if (delegate_.GetUsage(address) < (is_unreachable ? Usage::kOffline : Usage::kInWriteSet)) {
       MarkCovered("client.abandon_link");
@@ -58,46 +68,57 @@ Task<> PathFinder::Search(ServerLink& link) {
     delegate_.ReportSuspect({.address = address, .is_persistent = is_unreachable});
     link.SendPing();
 
-    const Time previous_round_time = std::exchange(round_time, loop.GetTime());
-    const std::vector<ServerLink*> relays = co_await FindRelays(link, previous_round_time);
-    failed_round_count = relays.empty() ? 0 : failed_round_count + 1;
-    const std::string relay_address = co_await AskRelays(relays, address);
-    if (link.GetAnswerTime() >= start_time) break;
-
-    // After a long partition, a new connection works at once where TCP would still be backing off.
-    const bool is_overdue = link.GetChannel() && !link.GetChannel()->IsHandshaking() &&
-                            round_time - start_time > kConnectTimeout;
-    if (!relay_address.empty() || is_overdue || link.IsRelayed()) {
-      direct.Renew(node_, address);
-      const auto on_done =
-          [tested, channel = std::weak_ptr(direct.GetChannel())](const CallResult& result) {
-            if (result.ok()) *tested = channel;
-          };
-      direct.GetChannel()->Call(test, kConnectTimeout, on_done);
+    RouteResult winner = co_await RunRound(search);
+    if (!winner || search.HasAnswer() || link.CheckTransferProgress()) continue;
+    if (!winner->route.IsDirect()) {
+      spdlog::warn("storage server {} answers only through {}", address,
+                   winner->route.relay_address);
     }
-    std::shared_ptr<Channel> relayed;
-    if (relay_address.empty()) {
-      co_await Sleep(loop, std::min((loop.GetTime() - start_time) / 4, kConnectTimeout / 2));
-    } else {
-      relayed = Channel::Connect(node_, pb::ROLE_STORAGE, address, relay_address);
-      const CallResult result = co_await relayed->Call(test, kConnectTimeout);
-      if (!result.ok()) relayed.reset();
-    }
-    const bool is_direct = IsUsable(tested->lock());
-    if (link.GetAnswerTime() >= start_time || !(is_direct || IsUsable(relayed)) ||
-        link.CheckTransferProgress())
-      continue;
-    MarkCovered("client.replace_connection");
-    link.ReplaceChannel(is_direct ? direct.GetChannel() : relayed, !is_direct);
-    if (is_direct) break;
-    spdlog::warn("storage server {} answers only through {}", address, relay_address);
-    tasks_.Spawn(RestoreDirectPath(link));
+    UseRoute(link, *std::move(winner));
     break;
   }
   searched_links_.erase(&link);
 }
 
-Task<> PathFinder::SwitchToFasterRelay(ServerLink& link, Time start_time) {
+Task<RouteResult> ServerRouter::RunRound(Search& search) {
+  EventLoop& loop = node_.loop;
+  ServerLink& link = search.link;
+  const std::string& address = link.GetAddress();
+  const Time previous_round_time = std::exchange(search.round_time, loop.GetTime());
+  const std::vector<ServerLink*> relays = co_await FindRelays(link, previous_round_time);
+  search.failed_round_count = relays.empty() ? 0 : search.failed_round_count + 1;
+  const std::string relay_address = co_await AskRelays(relays, address);
+  if (search.HasAnswer()) co_return std::nullopt;
+
+  // After a long partition, a new connection works at once where TCP would still be backing off.
+  const bool is_overdue = link.GetChannel() && !link.GetChannel()->IsHandshaking() &&
+                          search.round_time - search.start_time > kConnectTimeout;
+  if (!relay_address.empty() || is_overdue || link.IsRelayed()) {
+    search.direct.Renew(node_, address);
+    search.race.StartAttempt(
+        TestChannel(search.direct.GetChannel(), {address}, kPathTestBytes, kConnectTimeout));
+  }
+  if (!relay_address.empty()) {
+    // The delay lets a direct route win, although its handshake may be the slower one.
+    RouteResult winner =
+        co_await search.race.WaitForWinner(node_.GetTiming().suspicion_timeout / 2);
+    if (winner || search.HasAnswer()) co_return winner;
+    search.race.StartAttempt(TestServerRoute(node_, {address, relay_address}));
+    co_return co_await search.race.WaitForWinner(kConnectTimeout);
+  }
+  // Requests wait for the rounds that lead to the first report of an unreachable server.
+  if (search.failed_round_count == 0 || search.failed_round_count > kUnreachableRoundCount)
+    co_await Sleep(loop, std::min((loop.GetTime() - search.start_time) / 4, kConnectTimeout / 2));
+  co_return co_await search.race.WaitForWinner(Duration::zero());
+}
+
+void ServerRouter::UseRoute(ServerLink& link, RoutedChannel winner) {
+  MarkCovered("client.replace_connection");
+  link.ReplaceChannel(std::move(winner.channel), /*is_relayed=*/!winner.route.IsDirect());
+  if (!winner.route.IsDirect()) tasks_.Spawn(RestoreDirectPath(link));
+}
+
+Task<> ServerRouter::SwitchToFasterRelay(ServerLink& link, Time start_time) {
   EventLoop& loop = node_.loop;
   const std::string& address = link.GetAddress();
   const pb::Request test = MakePing(kBandwidthTestBytes);
@@ -121,15 +142,13 @@ Task<> PathFinder::SwitchToFasterRelay(ServerLink& link, Time start_time) {
     late_count = previous_late_count + 1;
     if (late_count < kBandwidthTestCount) continue;
 
-    MarkCovered("client.replace_connection");
-    link.ReplaceChannel(relayed, /*is_relayed=*/true);
     spdlog::warn("storage server {} answers much faster through {}", address, relay_address);
-    tasks_.Spawn(RestoreDirectPath(link));
+    UseRoute(link, {relayed, {address, relay_address}});
   }
 }
 
-Task<std::vector<ServerLink*>> PathFinder::FindLiveLinks(std::vector<ServerLink*> candidates,
-                                                         Time time) {
+Task<std::vector<ServerLink*>> ServerRouter::FindLiveLinks(std::vector<ServerLink*> candidates,
+                                                           Time time) {
   for (ServerLink* candidate : candidates) {
     if (!candidate->IsRelayed() && !candidate->IsAbandoned()) candidate->SendPing();
   }
@@ -140,7 +159,7 @@ Task<std::vector<ServerLink*>> PathFinder::FindLiveLinks(std::vector<ServerLink*
   co_return candidates;
 }
 
-Task<std::vector<ServerLink*>> PathFinder::FindRelays(ServerLink& link, Time time) {
+Task<std::vector<ServerLink*>> ServerRouter::FindRelays(ServerLink& link, Time time) {
   std::vector<ServerLink*> neighbours;
   std::vector<ServerLink*> others;
   for (auto& [address, candidate] : links_) {
@@ -155,8 +174,8 @@ Task<std::vector<ServerLink*>> PathFinder::FindRelays(ServerLink& link, Time tim
   co_return relays;
 }
 
-Future<std::string> PathFinder::AskRelays(std::vector<ServerLink*> relays,
-                                          const std::string& address) {
+Future<std::string> ServerRouter::AskRelays(std::vector<ServerLink*> relays,
+                                            const std::string& address) {
   const Duration timeout = node_.GetTiming().probe_timeout;
   Future<std::string> relay_address(node_.loop);
   relay_address.SetAfter(timeout, "");
@@ -172,7 +191,7 @@ Future<std::string> PathFinder::AskRelays(std::vector<ServerLink*> relays,
   return relay_address;
 }
 
-Task<> PathFinder::RestoreDirectPath(ServerLink& link) {
+Task<> ServerRouter::RestoreDirectPath(ServerLink& link) {
   const uint64_t relayed_connection = link.GetConnectionNumber();
   ProbeConnection direct;
   while (true) {

@@ -1,4 +1,4 @@
-#include "client/routing/tunnel_carrier.h"
+#include "client/routing/standby_connector.h"
 
 #include <set>
 
@@ -15,67 +15,33 @@ constexpr Duration kReconnectInterval = 5s;
 // Two homes and a spare.
 constexpr size_t kNeededServerCount = 3;
 
-Task<> ConfirmPath(std::shared_ptr<Channel> channel, pb::Path path, Responder responder) {
-  const pb::Request ping = MakePing();
-  const CallResult result = co_await channel->Call(ping, kContactInterval);
-  if (result.ok()) responder.Send(MakePathResponse(path));
-}
-
 }  // namespace
 
-TunnelCarrier::TunnelCarrier(ClientContext& context, Network& network, LeaderLink& leader,
-                             std::map<DiskId, DiskSession>& sessions,
-                             ServerAddressCache* known_servers)
-    : context_(context),
-      network_(network),
-      leader_(leader),
-      sessions_(sessions),
-      known_servers_(known_servers) {
+StandbyConnector::StandbyConnector(ClientContext& context, const LeaderLink& leader,
+                                   std::map<DiskId, DiskSession>& sessions,
+                                   ServerAddressCache* known_servers)
+    : context_(context), leader_(leader), sessions_(sessions), known_servers_(known_servers) {
   tasks_.Spawn(ContactNeededServers());
 }
 
-const ServerLink* TunnelCarrier::FindConnectedLink(const std::string& address) const {
-  const auto link = context_.GetLinks().find(address);
-  if (link == context_.GetLinks().end() || link->second.GetAnswerTime() == Time::min())
-    return nullptr;
-  return &link->second;
-}
-
-void TunnelCarrier::AnswerPathQuery(const pb::FindPath& query, Responder responder) {
-  if (query.address().empty()) return leader_.AnswerPathQuery(query, std::move(responder));
-  const ServerLink* link = FindConnectedLink(query.address());
-  if (link == nullptr) return;
-  pb::Path path;
-  path.set_address(query.address());
-  tasks_.Spawn(ConfirmPath(link->GetChannel(), path, std::move(responder)));
-}
-
-std::unique_ptr<Stream> TunnelCarrier::ConnectForServer(const std::string& address) {
-  const ServerLink* link = FindConnectedLink(address);
-  if (link == nullptr) return leader_.ConnectForPeer(address);
-  // At the end of a relayed channel, the server connects to its own address.
-  return link->IsRelayed() ? link->GetChannel()->OpenTunnel(address)
-                           : network_.ConnectTransport(address);
-}
-
-uint32_t TunnelCarrier::GetServerSampleSize() const {
+uint32_t StandbyConnector::GetServerSampleSize() const {
   return context_.GetLoop().GetTime() < sample_expiry_time_ ? sample_size_ : 0;
 }
 
-void TunnelCarrier::SetServerSample(const pb::AddressList& sample) {
+void StandbyConnector::SetServerSample(const pb::AddressList& sample) {
   sample_size_ = sample.addresses_size();
   sample_expiry_time_ = context_.GetLoop().GetTime() + kServerSampleLifetime;
   if (known_servers_ != nullptr)
     known_servers_->SetAddresses({sample.addresses().begin(), sample.addresses().end()});
 }
 
-void TunnelCarrier::ContactKnownServer() {
+void StandbyConnector::ContactKnownServer() {
   const ServerAddressCache::Addresses addresses = known_servers_->ListAddresses();
   if (addresses.empty()) return;
   context_.GetLink(addresses[next_server_index_++ % addresses.size()]).SendPing();
 }
 
-void TunnelCarrier::ContactPossibleSpares() {
+void StandbyConnector::ContactPossibleSpares() {
   std::set<std::string> connected_servers;
   for (const auto& [address, link] : context_.GetLinks()) {
     if (link.GetAnswerTime() == Time::min() || link.IsAbandoned()) continue;
@@ -88,7 +54,7 @@ void TunnelCarrier::ContactPossibleSpares() {
   }
 }
 
-void TunnelCarrier::PingKnownServers() {
+void StandbyConnector::PingKnownServers() {
   const Time now = context_.GetLoop().GetTime();
   const bool may_reconnect = now - reconnect_time_ > kReconnectInterval;
   for (const std::string& address : known_servers_->ListAddresses()) {
@@ -103,7 +69,7 @@ void TunnelCarrier::PingKnownServers() {
   if (may_reconnect) reconnect_time_ = now;
 }
 
-Task<> TunnelCarrier::ContactNeededServers() {
+Task<> StandbyConnector::ContactNeededServers() {
   while (true) {
     const Time ping_time = context_.GetLoop().GetTime();
     co_await Sleep(context_.GetLoop(), kContactInterval);

@@ -7,13 +7,14 @@
 
 #include "client/routing/server_link.h"
 #include "client/routing/suspicion.h"
+#include "protocol/routing/route.h"
 
 namespace petal {
 
 // Finds a working connection to a server that is needed and does not answer. It asks other servers,
 // on the connections that exist, whether they reach it, and opens a relay only through one that
 // does. A server that is paused or overloaded therefore causes no storm of TLS handshakes.
-class PathFinder {
+class ServerRouter {
  public:
   // The most important role that a server has in any segment of this gateway.
   enum class Usage { kNone, kOffline, kInWriteSet };
@@ -27,7 +28,7 @@ class PathFinder {
   };
 
   // `links` is keyed by address, and must outlive this object.
-  PathFinder(Node& node, Delegate& delegate, std::map<std::string, ServerLink>& links)
+  ServerRouter(Node& node, Delegate& delegate, std::map<std::string, ServerLink>& links)
       : node_(node), delegate_(delegate), links_(links) {}
 
   // The search ends when the server answers on any path, or is no longer needed.
@@ -35,7 +36,12 @@ class PathFinder {
   bool IsSearching(const ServerLink& link) const { return searched_links_.contains(&link); }
 
  private:
-  Task<> Search(ServerLink& link);
+  struct Search;
+
+  Task<> RunSearch(ServerLink& link);
+  // Starts attempts on the routes that may work, and waits briefly for those and the earlier ones.
+  Task<RouteResult> RunRound(Search& search);
+  void UseRoute(ServerLink& link, RoutedChannel winner);
   // Runs beside a search since `start_time` whose connection still transfers data. A relay is no
   // faster if the bottleneck is the gateway's or the server's own link, so `link` is then kept.
   Task<> SwitchToFasterRelay(ServerLink& link, Time start_time);
