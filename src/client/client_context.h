@@ -48,6 +48,7 @@ class ClientContext {
 
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
+  FeatureLevel GetFeatureLevel() const { return node_.feature_level; }
   bool ShiftsReads() const { return shifts_reads_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) {

@@ -325,14 +325,15 @@ std::string DiskSession::DescribeWait(uint64_t offset) const {
 
 // A write that has a version may still reach a replica, and only a new generation rules that out.
 // Until then it blocks its segment's later writes, also those that would free space.
-void DiskSession::ReleaseIfOutOfSpace() {
+void DiskSession::ReleaseIfWriteIsBlocked() {
   if (generation_ == 0 || pipeline_.IsIdle() || !leader_.GetChannel()) return;
   for (Segment& segment : segments_) {
     if (segment.GetView().config.generation == generation_ && segment.IsOutOfSpace()) {
       full_segments_.push_back(segment.GetView().id.index);
     }
   }
-  if (full_segments_.empty()) return;
+  if (full_segments_.empty() && std::ranges::none_of(segments_, &Segment::NeedsNewGeneration))
+    return;
   SetGeneration(0);
   UpdateOwnership();
 }
@@ -460,7 +461,7 @@ void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>
 }
 
 void DiskSession::RenewLeases() {
-  ReleaseIfOutOfSpace();
+  ReleaseIfWriteIsBlocked();
   if (!pipeline_.IsIdle()) {
     pipeline_.RepeatReservations();
     ResolveAllWrites();

@@ -81,7 +81,7 @@ class DiskSession {
   void SetGeneration(Generation generation);
   void UpdateFlattener() { flattener_.Update(view_, view_.release_requested() ? 0 : generation_); }
   void ResolveAllWrites();
-  void ReleaseIfOutOfSpace();
+  void ReleaseIfWriteIsBlocked();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
   void CheckStoragePaths();
   // Returns whether the leader would bypass the members that do not answer this gateway.

@@ -22,6 +22,8 @@ Segment::Segment(ClientContext& context)
       write_set_(context),
       writer_(context, write_set_),
       reader_(context, write_set_),
+      patch_fallback_(context, write_set_, writer_, reader_,
+                      [this] { RetryUnless(writer_.Send()); }),
       retry_delay_(kMinRetryDelay),
       retry_timer_(context.GetLoop()) {}
 
@@ -34,6 +36,7 @@ void Segment::ApplyView(const SegmentView& view) {
   writer_.RecordOutcomes(view.config);
   write_set_.SetView(view);
   reader_.ForgetAllMembers();
+  patch_fallback_.HandleViewChange();
   retry_delay_ = kMinRetryDelay;
   retry_timer_.Cancel();
   SendAll();
@@ -60,6 +63,7 @@ void Segment::LearnRecords(Layer layer, uint64_t block) {
 void Segment::SendAll() {
   RetryUnless(writer_.Send());
   RetryUnless(reader_.Send());
+  RetryUnless(patch_fallback_.ReadBaseBlocks());
   RenewLease(Duration::zero());
 }
 
@@ -113,6 +117,12 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
     case IoOperation::kListExtents:
     case IoOperation::kPrepareFill:
       return RetryUnless(reader_.HandleReply(member, reply, payload));
+    case IoOperation::kPatch:
+      if (member != nullptr && reply.result == IoResult::kNeedsBlock) {
+        patch_fallback_.HandleRefusal();
+        RetryUnless(patch_fallback_.ReadBaseBlocks());
+      }
+      [[fallthrough]];
     case IoOperation::kWrite:
     case IoOperation::kZero:
     case IoOperation::kWhiteout:
@@ -163,6 +173,13 @@ void Segment::ReportOwnership(pb::OwnedSegments& owned) {
   if (config.generation == watermark.generation) EncodeInto(config.base, *entry.mutable_base());
   if (!write_set_.IsActive()) return entry.add_write_set(0);
   for (const Member& member : GetMembers()) entry.add_write_set(member.entry.store);
+}
+
+std::string Segment::DescribeState() const {
+  std::string text = write_set_.DescribeState();
+  if (!writer_.IsIdle() && writer_.GetWrites().front().needs_base)
+    text += "; a partial write waits for an intact copy of its block";
+  return text;
 }
 
 bool Segment::IsOutOfSpace() {

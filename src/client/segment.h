@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/clones/record_map.h"
+#include "client/patch_fallback.h"
 #include "client/segment_reader.h"
 #include "client/segment_writer.h"
 #include "client/write_set.h"
@@ -31,6 +32,7 @@ class Segment {
     record_map_.AddWrite(write.blocks);
     RetryUnless(writer_.Add(std::move(write)));
   }
+  bool AcceptsPatches() const { return patch_fallback_.AcceptsPatches(); }
   void Read(SegmentRead read) { RetryUnless(reader_.Add(std::move(read))); }
 
   // For a clone. After LearnRecords, IsKnownAbsent can tell that `layer` sees no record of blocks
@@ -67,6 +69,7 @@ class Segment {
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
   // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
+  bool NeedsNewGeneration() const { return patch_fallback_.NeedsNewGeneration(); }
   // Its writes wait for a second server.
   bool IsHoldingWrites() const {
     return IsOwned() && !writer_.IsIdle() && !write_set_.AdmitAcknowledgement();
@@ -80,7 +83,7 @@ class Segment {
   bool HasRefusedRead(BlockRange blocks) const { return reader_.HasRefusedRead(blocks); }
   void WithdrawRefusedReads(BlockRange blocks) { reader_.WithdrawRefusedReads(blocks); }
   bool IsStuck() const { return write_set_.IsStuck(); }
-  std::string DescribeState() const { return write_set_.DescribeState(); }
+  std::string DescribeState() const;
 
   void SetReadShares(const ReadShares& shares) { reader_.GetBalancer().SetShares(shares); }
 
@@ -103,6 +106,7 @@ class Segment {
   WriteSet write_set_;
   SegmentWriter writer_;
   SegmentReader reader_;
+  PatchFallback patch_fallback_;
   RecordMap record_map_;
   Duration retry_delay_;
   Timer retry_timer_;

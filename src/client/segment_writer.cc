@@ -57,8 +57,9 @@ bool SegmentWriter::Send() {
       const IoRequest request{
           .tag = {.operation = write.operation, .sequence = member.sent_sequence + 1},
           .blocks = write.blocks,
-          .layer = write.operation == IoOperation::kFill ? kBaseLayer : write.layer};
-      if (member.is_refusing || !write_set_.Send(member, request, write.data)) {
+          .layer = write.operation == IoOperation::kFill ? kBaseLayer : write.layer,
+          .flags = write.patch_offset << IoRequest::kPatchOffsetShift};
+      if (member.is_refusing || write.needs_base || !write_set_.Send(member, request, write.data)) {
         has_sent_all = false;
         break;
       }

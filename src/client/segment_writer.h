@@ -17,6 +17,12 @@ struct SegmentWrite {
   StatusCallback on_done;
   Request* request = nullptr;
   IoOperation operation = IoOperation::kWrite;
+  // For kPatch: the offset of `data` in its block.
+  uint32_t patch_offset = 0;
+  // The patch is not sent again before PatchFallback has converted it.
+  bool needs_base = false;
+  // Not 0 while the read for that is pending.
+  uint64_t base_read_id = 0;
 
   // A replica may have received it in the generation of the present view.
   bool is_sent = false;
@@ -59,6 +65,7 @@ class SegmentWriter {
   std::deque<SegmentWrite> TakeWrites();
 
   const std::deque<SegmentWrite>& GetWrites() const { return writes_; }
+  std::deque<SegmentWrite>& GetWrites() { return writes_; }
   bool IsSuspended() const { return is_suspended_; }
   // As Add, but sends nothing.
   void RestoreWrite(SegmentWrite write) { writes_.push_back(std::move(write)); }

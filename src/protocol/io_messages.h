@@ -22,10 +22,12 @@ enum class IoOperation : uint32_t {
   kZero = 2,
   kListExtents = 3,  // The Layer of the owner's next write may follow.
   kRenewLease = 4,   // A SpaceReservation may follow.
-  // The others are for clones, from kFeatureLevelV06.
+  // The next three are for clones, from kFeatureLevelV06.
   kWhiteout = 5,     // As kZero, but it hides the parent too. At most kMaxWhiteoutBlocks.
   kPrepareFill = 6,  // Answered by a FillHeader and the present records of its blocks.
   kFill = 7,         // That answer follows, and then the parent's data for `absent_mask`.
+  // From kFeatureLevelV06 too. The data replaces a part of one block; see GetPatchOffset.
+  kPatch = 8,
 };
 
 inline bool IsReadOperation(IoOperation operation) {
@@ -49,6 +51,7 @@ enum class IoResult : uint16_t {
   kBusy = 4,         // The store declines a read that has kMayDeclineFlag.
   kNoSpace = 5,      // As kRetry, for a write that the device has no space for.
   kOutOfBounds = 6,  // As kRetry, for a write that needs a newer DiskView.write_grant.
+  kNeedsBlock = 7,   // The replica cannot read the base block of a kPatch.
 };
 
 // The fields of a request that its reply repeats, so that a gateway needs no table of requests.
@@ -82,6 +85,8 @@ struct IoRequest {
   // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
   static constexpr uint32_t kMayDeclineFlag = 0x8000;
   static constexpr int kPeerLoadShift = 16;
+  // For a kPatch, the flags from this bit on are the offset of its data in the block.
+  static constexpr int kPatchOffsetShift = 16;
 
   IoTag tag;
   // Every replica has acknowledged the owner's writes up to this sequence.
@@ -89,6 +94,8 @@ struct IoRequest {
   BlockRange blocks;
   Layer layer = 0;
   uint32_t flags = 0;
+
+  uint32_t GetPatchOffset() const { return flags >> kPatchOffsetShift; }
 };
 
 // The space that a gateway's writes may still take on a store. It replaces the last reservation.

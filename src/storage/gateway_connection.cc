@@ -37,6 +37,8 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
       return is_transfer && has_read_layer && data.empty();
     case IoOperation::kWrite:
       return is_transfer && has_version && data.size() == count * kBlockSize;
+    case IoOperation::kPatch:
+      return count == 1 && has_version && request.GetPatchOffset() + data.size() <= kBlockSize;
     case IoOperation::kZero:
       return has_version && data.empty();
     case IoOperation::kWhiteout:
@@ -137,6 +139,12 @@ std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSp
   return payload;
 }
 
+void StartPollingIfAsked(LocalStore& store, const IoRequest& request) {
+  if ((request.flags & IoRequest::kPollingFlag) == 0) return;
+  EventLoop& loop = store.GetContext().node.loop;
+  loop.SetPollingDeadline(loop.GetEventTime() + kMaxPollingTime);
+}
+
 size_t GetDeferredBytes(const IoRequest& request, ByteSpan data) {
   return std::max<size_t>(GetChargedBytes(request), data.size());
 }
@@ -213,9 +221,8 @@ Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& req
                                          Time arrival_time) {
   pending_bytes_ += GetDeferredBytes(request, data);
   return [self = shared_from_this(), &store, request,
-          copy = std::vector<uint8_t>(data.begin(), data.end()), arrival_time] {
-    self->ResumeRequest(store, request, copy, arrival_time, /*may_execute=*/true);
-  };
+          copy = std::vector<uint8_t>(data.begin(), data.end()),
+          arrival_time] { self->ResumeRequest(store, request, copy, arrival_time, IoResult::kOk); };
 }
 
 bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoRequest& request,
@@ -227,21 +234,40 @@ bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoReq
                               [self = shared_from_this(), &store, request,
                                copy = std::vector<uint8_t>(data.begin(), data.end()),
                                arrival_time](const StatusOr<IndexPin>& pin) {
-                                self->ResumeRequest(store, request, copy, arrival_time, pin.ok());
+                                self->ResumeRequest(store, request, copy, arrival_time,
+                                                    pin.ok() ? IoResult::kOk : IoResult::kRetry);
                               });
   pending_bytes_ += GetDeferredBytes(request, data);
   return true;
 }
 
+void GatewayConnection::WaitForBaseBlocks(Channel& channel, Replica& replica,
+                                          const IoRequest& request, ByteSpan data,
+                                          Time arrival_time) {
+  LocalStore& store = replica.GetStore();
+  const bool has_all_blocks = replica.IsCurrent() && replica.GetProgress().IsComplete();
+  if (request.tag.operation == IoOperation::kPatch && !has_all_blocks)
+    return SendReply(channel, &store, {request.tag, IoResult::kNeedsBlock});
+  StartPollingIfAsked(store, request);
+  pending_bytes_ += GetDeferredBytes(request, data);
+  replica.GetPatchQueue().Enqueue(
+      request, data,
+      [self = shared_from_this(), &store, arrival_time](const IoRequest& write, ByteSpan blocks) {
+        const bool lacks_base = write.tag.operation == IoOperation::kPatch;
+        self->ResumeRequest(store, write, blocks, arrival_time,
+                            lacks_base ? IoResult::kNeedsBlock : IoResult::kOk);
+      });
+}
+
 void GatewayConnection::ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
-                                      Time arrival_time, bool may_execute) {
+                                      Time arrival_time, IoResult result) {
   pending_bytes_ -= GetDeferredBytes(request, data);
   const auto channel = channel_.lock();
   if (channel == nullptr || !channel->IsOpen()) return;
-  if (may_execute) {
+  if (result == IoResult::kOk) {
     DispatchRequest(*channel, &store, request, data, arrival_time, /*was_queued=*/true);
   } else {
-    SendReply(*channel, &store, {request.tag, IoResult::kRetry});
+    SendReply(*channel, &store, {request.tag, result});
   }
   UpdateFlowControl(*channel);
 }
@@ -306,6 +332,9 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kZero:
     case IoOperation::kWhiteout:
     case IoOperation::kFill:
+    case IoOperation::kPatch:
+      if (replica->GetPatchQueue().MustQueue(request, replica->GetProgress().last.sequence))
+        return WaitForBaseBlocks(channel, *replica, request, data, arrival_time);
       // A retry of a write that is already applied changes nothing.
       if (tag.operation != IoOperation::kFill &&
           stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
@@ -369,9 +398,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
   const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count);
   store.GetActivity().RecordRequest(request.tag.segment);
-  if ((request.flags & IoRequest::kPollingFlag) != 0) {
-    store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);
-  }
+  StartPollingIfAsked(store, request);
   return {shared_from_this(),
           &store,
           request.tag,

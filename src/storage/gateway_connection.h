@@ -41,9 +41,12 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   // Returns false, and does nothing, if the request can be executed now.
   bool DeferUntilIndexIsResident(LocalStore& store, const IoRequest& request, ByteSpan data,
                                  Time arrival_time);
-  // Dispatches a deferred request if `may_execute`, and otherwise asks for a retry.
+  // Passes a write through the PatchQueue of `replica`.
+  void WaitForBaseBlocks(Channel& channel, Replica& replica, const IoRequest& request,
+                         ByteSpan data, Time arrival_time);
+  // Dispatches a deferred request if `result` is kOk, and otherwise replies with `result`.
   void ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data, Time arrival_time,
-                     bool may_execute);
+                     IoResult result);
   void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
                        Time arrival_time, bool was_queued);
   void HandleClose();

@@ -94,7 +94,7 @@ void FuzzedPeer::SendIoRequest() {
                    .store = draw_near(view.config().replicas(index).store()),
                    .epoch = draw_near(view.config().epoch())};
   }
-  request.tag.operation = static_cast<IoOperation>(draw_near(generator_.DrawBelow(8)));
+  request.tag.operation = static_cast<IoOperation>(draw_near(generator_.DrawBelow(9)));
   request.tag.sequence = 1 + generator_.DrawNumber();
   request.watermark = draw_near(uint64_t{0});
   request.blocks.begin = generator_.DrawNumber();
@@ -104,7 +104,11 @@ void FuzzedPeer::SendIoRequest() {
                        request.tag.operation == IoOperation::kListExtents;
   request.layer = draw_near(is_read && request.flags == 0 ? kTopLayer : Layer{2});
   const bool is_write = request.tag.operation == IoOperation::kWrite;
-  const uint64_t size = draw_near(is_write ? request.blocks.GetCount() * kBlockSize : 0);
+  uint64_t size = draw_near(is_write ? request.blocks.GetCount() * kBlockSize : 0);
+  if (request.tag.operation == IoOperation::kPatch) {
+    size = generator_.DrawBelow(kBlockSize + 2);
+    request.flags |= draw_near(kBlockSize - size) << IoRequest::kPatchOffsetShift;
+  }
   GetChannel(address).SendFrame(FrameType::kIoRequest, GetStructBytes(request),
                                 AsBytes(std::string(std::min(size, kMaxPayloadSize), 'w')));
 }

@@ -107,6 +107,8 @@ struct Request {
   Status status;
   // The first and the last block of a write that covers them partly.
   std::vector<uint8_t> edge_blocks;
+  // Only the written bytes of `edge_blocks` are valid, and the replicas supply the others.
+  bool sends_patches = false;
   // For kZero: a query has found data in its blocks.
   bool covers_data = false;
   // For kZero in a clone: by segment, the ascending ranges in which it must hide the parent's data.

@@ -47,6 +47,8 @@ void SaveSegmentWrite(uint32_t segment, const SegmentWrite& write, pb::SavedSegm
   saved.set_operation(static_cast<uint32_t>(write.operation));
   saved.set_is_sent(write.is_sent);
   saved.set_outcome(static_cast<pb::SavedSegmentWrite::Outcome>(write.outcome));
+  if (write.operation == IoOperation::kPatch) saved.set_patch_length(write.data.size());
+  saved.set_needs_base(write.needs_base);
   if (write.data.empty()) return;
   if (IsSubspan(write.data, request.edge_blocks)) {
     return saved.set_edge_blocks_offset(write.data.data() - request.edge_blocks.data());
@@ -57,7 +59,9 @@ void SaveSegmentWrite(uint32_t segment, const SegmentWrite& write, pb::SavedSegm
 
 ByteSpan FindSegmentWriteData(const pb::SavedSegmentWrite& saved, const Request& request) {
   if (request.kind == Request::Kind::kFill) return request.write_data;
-  const uint64_t length = RestoreBlocks(saved.blocks()).GetCount() * kBlockSize;
+  const uint64_t length = saved.patch_length() != 0
+                              ? saved.patch_length()
+                              : RestoreBlocks(saved.blocks()).GetCount() * kBlockSize;
   if (saved.has_data_offset()) return request.write_data.subspan(saved.data_offset(), length);
   if (!saved.has_edge_blocks_offset()) return {};
   return ByteSpan(request.edge_blocks).subspan(saved.edge_blocks_offset(), length);
@@ -84,6 +88,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
   for (const auto& [segment, ranges] : request.whiteouts) {
     for (const BlockRange blocks : ranges) SaveBlocks({segment, blocks}, *saved.add_whiteouts());
   }
+  saved.set_sends_patches(request.sends_patches);
   saved.set_tenure(request.tenure);
   saved.set_was_withdrawn(request.was_withdrawn);
   saved.set_issued_part_count(request.issued_part_count);
@@ -139,6 +144,7 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
   for (const pb::SavedBlocks& part : saved.whiteouts()) {
     request.whiteouts[part.segment()].push_back(RestoreBlocks(part));
   }
+  request.sends_patches = saved.sends_patches();
   request.tenure = saved.tenure();
   request.was_withdrawn = saved.was_withdrawn();
   request.issued_part_count = saved.issued_part_count();
@@ -215,14 +221,17 @@ void ReplicationStage::RestoreState(const pb::SavedPipeline& saved) {
   for (const pb::SavedSegmentWrite& write : saved.segment_writes()) {
     Request& request = stages_.pool.GetRestoredRequest(write.request());
     segments_.at(write.blocks().segment())
-        .RestoreWrite({.blocks = RestoreBlocks(write.blocks()),
-                       .layer = write.layer(),
-                       .data = FindSegmentWriteData(write, request),
-                       .on_done = BeginWritePart(request),
-                       .request = &request,
-                       .operation = static_cast<IoOperation>(write.operation()),
-                       .is_sent = write.is_sent(),
-                       .outcome = static_cast<SegmentWrite::Outcome>(write.outcome())});
+        .RestoreWrite(
+            {.blocks = RestoreBlocks(write.blocks()),
+             .layer = write.layer(),
+             .data = FindSegmentWriteData(write, request),
+             .on_done = BeginWritePart(request),
+             .request = &request,
+             .operation = static_cast<IoOperation>(write.operation()),
+             .patch_offset = static_cast<uint32_t>(write.edge_blocks_offset() % kBlockSize),
+             .needs_base = write.needs_base(),
+             .is_sent = write.is_sent(),
+             .outcome = static_cast<SegmentWrite::Outcome>(write.outcome())});
   }
 }
 

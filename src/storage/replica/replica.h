@@ -8,6 +8,7 @@
 #include "protocol/segment_config.h"
 #include "runtime/task.h"
 #include "storage/local_store.h"
+#include "storage/replica/patch_queue.h"
 
 namespace petal {
 
@@ -29,6 +30,7 @@ class Replica {
   IoResult AdmitRequest(const IoRequest& request, const std::string& gateway);
   // Applies an admitted kWrite or kZero. After kOk it may be acknowledged once durable.
   IoResult ApplyWrite(const IoRequest& request, ByteSpan data);
+  PatchQueue& GetPatchQueue() { return patch_queue_; }
 
   // Refuses writes until a view above `epoch` arrives. Fails if a later seal or view exists.
   Status Seal(Epoch epoch);
@@ -123,6 +125,7 @@ class Replica {
   // The versions between which logged_writes_ lie.
   std::pair<Version, Version> logged_versions_;
   std::unique_ptr<Healer> healer_;
+  PatchQueue patch_queue_{store_};
   // At most one sync or catch-up.
   TaskScope repair_;
 };

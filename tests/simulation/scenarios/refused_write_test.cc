@@ -101,7 +101,7 @@ TEST_F(RefusedWriteTest, RefusedWriteDoesNotUseTheBandwidthLimit) {
 TEST_F(RefusedWriteTest, OverwriteIsCheckedAgainIfASnapshotPrecedesIt) {
   FillCluster();
   SetDriveLatency(200ms);
-  const Result result = StartRequest(0, "disk", {RequestKind::kWrite, 0, 512});
+  const Result result = StartRequest(0, "disk", {RequestKind::kWriteZeroes, 0, 512});
   simulation_.RunFor(20ms);  // It reads the rest of its block.
   ASSERT_OK(CreateSnapshot("first"));
   EXPECT_EQ(WaitForResult(result), StatusCode::kResourceExhausted);
@@ -229,7 +229,8 @@ class WithdrawnWriteTest : public RefusedWriteTest {
   // For the gateway, this equals a refusal, and a retry that succeeds without its reply.
   void ReplaceAcknowledgementsWithNoSpace(IoOperation operation = IoOperation::kWrite) {
     EditReplies([operation](IoReply& reply) {
-      if (reply.tag.operation == operation) reply.result = IoResult::kNoSpace;
+      if (reply.tag.operation == operation || reply.tag.operation == IoOperation::kPatch)
+        reply.result = IoResult::kNoSpace;
     });
   }
 
@@ -261,10 +262,15 @@ class WithdrawnWriteTest : public RefusedWriteTest {
   }
 };
 
-TEST_F(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotBegins) {
+class WithdrawnBlockTest : public WithdrawnWriteTest,
+                           public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Lengths, WithdrawnBlockTest, testing::Values(512, kBlockSize));
+
+TEST_P(WithdrawnBlockTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotBegins) {
   FillCluster();
   ReplaceAcknowledgementsWithNoSpace();
-  const Result result = StartRequest(0, "disk", kWriteFirstBlock);
+  const Result result = StartRequest(0, "disk", {RequestKind::kWrite, 0, GetParam()});
   ASSERT_OK(cluster_.WaitForMark("client.withdraw_write"));
   network_.GetOptions().filter_output = nullptr;
   network_.Partition({"gateway-0"}, {left_->GetName(), right_->GetName()});

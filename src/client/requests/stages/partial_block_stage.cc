@@ -14,6 +14,8 @@ void PartialBlockStage::ReadEdges(Request& request) {
   if ((request.offset | request.length) % kBlockSize == 0)
     return stages_.replication.IssueWrite(request);
   request.edge_blocks.assign(2 * kBlockSize, 0);
+  request.sends_patches = CanSendPatches(request);
+  if (request.sends_patches) return MergeEdges(request);
   ++request.pending_part_count;
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
     // The bytes beyond the disk's end are zeros, so this replaces even a damaged last block.
@@ -27,6 +29,21 @@ void PartialBlockStage::ReadEdges(Request& request) {
                            });
   });
   if (request.FinishPart(absl::OkStatus())) MergeEdges(request);
+}
+
+bool PartialBlockStage::CanSendPatches(const Request& request) const {
+  // A trim needs the content to tell whether the block becomes a hole.
+  bool can_send = request.kind == Request::Kind::kWrite && !clone_reader_.HasParent() &&
+                  (request.offset + request.length != disk_size_ || disk_size_ % kBlockSize == 0);
+  ForEachEdgeIndex(request, [&](uint64_t disk_block, uint64_t) {
+    can_send = can_send && segments_[geometry_.GetSegmentIndex(disk_block)].AcceptsPatches();
+  });
+  if (request.GetBlocks().GetCount() == 1) {
+    // MergeWaitingRequests needs the content too.
+    stages_.ordering.GetLock().VisitWaiters(request,
+                                            [&](const Request&) { return can_send = false; });
+  }
+  return can_send;
 }
 
 void PartialBlockStage::MergeEdges(Request& request) {

@@ -19,6 +19,7 @@ class PartialBlockStage : Stage {
   void MergeWaitingRequests(Request& request);
 
  private:
+  bool CanSendPatches(const Request& request) const;
   void MergeEdges(Request& request);
 
   uint64_t disk_size_ = 0;

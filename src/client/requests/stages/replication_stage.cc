@@ -60,6 +60,7 @@ void ReplicationStage::IssueWrite(Request& request) {
   const absl::Cleanup clear_missing_parts = [&request] { request.missing_parts.clear(); };
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
+    if (request.sends_patches) return IssuePatch(request, disk_block, data);
     const bool is_hole =
         is_zero && std::all_of(data.begin(), data.end(), [](uint8_t byte) { return byte == 0; });
     IssueBlocks(request, {disk_block, disk_block + 1}, is_hole ? ByteSpan() : data);
@@ -82,6 +83,23 @@ StatusCallback ReplicationStage::BeginWritePart(Request& request) {
   return [this, &request](const Status& status) {
     if (request.FinishPart(status)) FinishWrite(request);
   };
+}
+
+void ReplicationStage::IssuePatch(Request& request, uint64_t disk_block, ByteSpan edge_block) {
+  const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
+  const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
+  const BlockRange blocks{block, block + 1};
+  const auto contains_block = [&](const SegmentBlocks& part) {
+    return part.segment == segment && HaveCommonBlock(part.blocks, blocks);
+  };
+  if (!request.missing_parts.empty() && std::ranges::none_of(request.missing_parts, contains_block))
+    return;
+  const Overlap bytes = GetOverlap(request, {disk_block, disk_block + 1});
+  ++request.issued_part_count;
+  segments_[segment].Write({blocks, request.layer,
+                            edge_block.subspan(bytes.blocks_offset, bytes.length),
+                            BeginWritePart(request), &request, IoOperation::kPatch,
+                            static_cast<uint32_t>(bytes.blocks_offset)});
 }
 
 void ReplicationStage::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {

@@ -33,6 +33,7 @@ class ReplicationStage : Stage {
   void RestoreState(const pb::SavedPipeline& saved);
 
  private:
+  void IssuePatch(Request& request, uint64_t disk_block, ByteSpan edge_block);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
   // As IssueBlocks for zeros or a trim, but omits Request::early_stripes.
   void IssueRemainingBlocks(Request& request, BlockRange blocks, ByteSpan zeros);

@@ -46,7 +46,9 @@ void SpaceStage::RefuseUnlessStored(Request& request) {
       request.GetBlocks().begin, [this, &request](const Status& status, ByteSpan data) {
         std::vector<uint8_t> content = request.edge_blocks;
         content.resize(kBlockSize);
-        if (request.length == kBlockSize) ApplyToBlock(request, request.GetBlocks().begin, content);
+        if (request.sends_patches) std::ranges::copy(data, content.begin());
+        if (request.length == kBlockSize || request.sends_patches)
+          ApplyToBlock(request, request.GetBlocks().begin, content);
         if (!status.ok()) {
           request.status = status;
         } else if (request.tenure != stages_.replication.GetTenure()) {
