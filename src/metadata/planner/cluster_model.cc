@@ -38,6 +38,11 @@ StoreIndex ClusterModel::GetStore(DiskSlot slot) const {
                                                 : disk.new_slots)[slot.slot]];
 }
 
+bool ClusterModel::IsLost(DiskSlot slot) const {
+  const Store& store = stores[GetStore(slot)];
+  return store.is_leaving && !store.is_up;
+}
+
 uint32_t ClusterModel::CountSegments(DiskSlot slot) const {
   const Disk& disk = disks[slot.disk];
   if (disk.original->copy_count == kMinCopyCount) return kMinCopyCount;
@@ -124,6 +129,11 @@ void ClusterModel::SummarizeServer(Server& server) {
   server.free_bytes = free_bytes;
 }
 
+void ClusterModel::AddRepairLoad(StoreIndex store, double load) {
+  stores[store].repair_load += load;
+  servers[stores[store].server].repair_load += load;
+}
+
 void ClusterModel::MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets) {
   absl::InlinedVector<ServerIndex, 4> changed_servers;
   for (size_t i = 0; i < slots.size(); ++i) {
@@ -140,6 +150,7 @@ void ClusterModel::MoveSlots(std::span<const DiskSlot> slots, std::span<const St
       }
     }
     servers[target.server].received_load += disk.slot_load;
+    if (IsLost(slots[i])) AddRepairLoad(targets[i], GetLoad(slots[i]));
     if (disk.new_slots.empty()) disk.new_slots = disk.original->slots;
     disk.new_slots[slots[i].slot] = target.id;
   }

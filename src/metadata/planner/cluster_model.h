@@ -62,6 +62,8 @@ struct Store {
   double planned_bytes = 0;
   // PlacementStore::used_bytes without extra_bytes, adjusted for the moves of this plan.
   double reported_bytes = 0;
+  // The load that it sends or receives to replace lost slots.
+  double repair_load = 0;
 
   bool IsBusy() const { return copy_count >= kMaxCopiesPerStore; }
   void AddBytes(double bytes, double added_load) {
@@ -81,6 +83,8 @@ struct Server {
   double load = 0;
   // The part of `load` that this plan moved here.
   double received_load = 0;
+  // The sum over its devices.
+  double repair_load = 0;
   // The sum of GetFreeBytes by Eligibility; negative if no device is eligible.
   std::array<double, 3> free_bytes = {};
   bool has_leaving_store = false;
@@ -136,6 +140,8 @@ class ClusterModel {
   TemplateId GetUnusedTemplateId() const { return rings.empty() ? 1 : rings.back().id + 1; }
   StoreIndex GetStore(DiskSlot slot) const;
   StoreIndex GetStoreIndex(StoreId id) const { return store_indexes_.at(id); }
+  // Whether the device of `slot` is leaving and down.
+  bool IsLost(DiskSlot slot) const;
   double GetBytes(DiskSlot slot) const;
   double GetLoad(DiskSlot slot) const { return GetBytes(slot) + slot_allowance; }
   double GetPositionLoad(Position position) const;
@@ -158,6 +164,7 @@ class ClusterModel {
 
   // Replaces kMaxFill as the limit of kRequired and kLastResort.
   void SetMaxFill(double max_fill);
+  void AddRepairLoad(StoreIndex store, double load);
   // Moves slots[i] to targets[i]. A move between servers also needs SetServer.
   void MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets);
   // kNoServer empties a position of a ring that is under construction.

@@ -1,5 +1,6 @@
 // PlaceDisk: reuses a ring template or builds a new one, and chooses a device for each slot.
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "base/knob.h"
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
 #include "metadata/planner/home_spread.h"
@@ -156,12 +158,24 @@ Status CheckServerCount(const ClusterModel& model, uint32_t slot_count, uint32_t
   return absl::OkStatus();
 }
 
-std::vector<StoreId> ChooseDevices(ClusterModel& model, const Ring& ring) {
+std::vector<StoreId> ChooseDevices(ClusterModel& model, const PlacementInput& input,
+                                   const Ring& ring) {
+  std::vector<const PlacementDisk*> ring_disks;
+  for (const auto& [id, disk] : input.disks) {
+    if (disk.ring_template == ring.id) ring_disks.push_back(&disk);
+  }
   std::vector<StoreId> slots;
+  absl::flat_hash_map<StoreId, double> position_loads;
   for (const ServerIndex server : ring.servers) {
+    position_loads.clear();
+    for (const PlacementDisk* disk : ring_disks)
+      position_loads[disk->slots[slots.size()]] += disk->GetSlotBytes() + model.slot_allowance;
+    const auto get_extra_load = [&](const Store& store) {
+      return KNOB("WP", 4) * position_loads[store.id];
+    };
     const bool is_up = model.servers[server].free_bytes[kRequired] >= 0;
-    const std::optional<StoreIndex> store =
-        ChooseStore(model, server, model.slot_allowance, 0, is_up ? kRequired : kLastResort);
+    const std::optional<StoreIndex> store = ChooseStore(
+        model, server, model.slot_allowance, 0, is_up ? kRequired : kLastResort, get_extra_load);
     PETAL_CHECK(store.has_value());
     model.stores[*store].load += model.slot_allowance;
     slots.push_back(model.stores[*store].id);
@@ -196,7 +210,7 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input, 
     }
   }
   placement.ring_template = model.rings[best->second].id;
-  placement.slots = ChooseDevices(model, model.rings[best->second]);
+  placement.slots = ChooseDevices(model, input, model.rings[best->second]);
   return placement;
 }
 

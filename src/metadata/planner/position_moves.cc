@@ -25,6 +25,7 @@ ServerRequest MakeRequest(const ClusterModel& model, Position position,
       .is_whole_position = slots.size() == model.rings[position.ring].disks.size(),
       .eligibility = eligibility};
   for (const DiskSlot slot : slots) {
+    request.is_repair |= model.IsLost(slot);
     request.load += model.GetLoad(slot);
     request.bytes += model.GetBytes(slot);
     request.third_copy_bytes += model.disks[slot.disk].third_copy_bytes;

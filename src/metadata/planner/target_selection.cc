@@ -4,6 +4,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "base/knob.h"
 #include "metadata/planner/home_spread.h"
 
 namespace petal::planner {
@@ -43,6 +44,7 @@ struct StoreCandidate {
   double load = 0;
   double inverse_capacity = 0;
   double free_bytes = 0;
+  double added_load_factor = 1;
 };
 using StoreCandidates = absl::InlinedVector<StoreCandidate, 16>;
 
@@ -71,7 +73,7 @@ std::optional<StoreIndex> AssignSlot(StoreCandidates& candidates, double load, d
     best_density = density;
   }
   if (best == nullptr) return std::nullopt;
-  best->load += load;
+  best->load += best->added_load_factor * load;
   best->free_bytes -= bytes;
   return best->store;
 }
@@ -116,6 +118,11 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
   // A server may already hold the position's three-copy segments, as their third home.
   const double min_bytes = std::max(
       0.0, request.bytes - request.third_copy_bytes * ring.third_homes.CountSlotSegments(slot));
+  // Where every server is a source, the balance matters more.
+  const double repair_cost =
+      request.is_repair && model.server_count > kMaxScatterWidth
+          ? KNOB("WS", 32) * static_cast<double>(model.server_count) / model.total_capacity
+          : 0;
 
   std::optional<ServerChoice> best;
   double best_cost = 0;
@@ -128,6 +135,7 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
     double cost = (server.load + kReceivedLoadCost * server.received_load +
                    request.load * (0.5 + 1e-3 * HashCandidate(ring.id, slot, index))) /
                   server.capacity;
+    cost += repair_cost * server.repair_load;
     if (best && best->penalty == Penalty{} && cost >= best_cost) continue;
     Penalty penalty = {
         .is_down =
@@ -166,8 +174,11 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
 }
 
 std::optional<StoreIndex> ChooseStore(const ClusterModel& model, ServerIndex server, double load,
-                                      double bytes, Eligibility eligibility) {
+                                      double bytes, Eligibility eligibility,
+                                      absl::FunctionRef<double(const Store&)> get_extra_load) {
   StoreCandidates candidates = ListCandidates(model, server, eligibility);
+  for (StoreCandidate& candidate : candidates)
+    candidate.load += get_extra_load(model.stores[candidate.store]);
   return AssignSlot(candidates, load, bytes, [](StoreIndex) { return true; });
 }
 
@@ -180,6 +191,15 @@ std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, S
   std::ranges::stable_sort(order, std::greater(),
                            [&](size_t i) { return model.disks[slots[i].disk].slot_load; });
   StoreCandidates candidates = ListCandidates(model, server, eligibility);
+  // Within a server, the replacement of a failed device is to get all of its slots.
+  if (std::ranges::any_of(slots, [&](DiskSlot slot) {
+        return model.IsLost(slot) && model.stores[model.GetStore(slot)].server != server;
+      })) {
+    for (StoreCandidate& candidate : candidates) {
+      candidate.load += KNOB("WD", 32) * model.stores[candidate.store].repair_load;
+      candidate.added_load_factor += KNOB("WD", 32);
+    }
+  }
   std::vector<StoreIndex> targets(slots.size());
   for (const size_t i : order) {
     const double bytes = ApplyHomeShift(model, slots[i], server, candidates);

@@ -40,6 +40,8 @@ struct ServerRequest {
   double bytes = 0;
   double third_copy_bytes = 0;
   Eligibility eligibility = kLastResort;
+  // The slots are lost, so the move restores their copies.
+  bool is_repair = false;
 };
 
 struct ServerChoice {
@@ -57,8 +59,10 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
                                          ServerFilter filter);
 
 // Returns the least loaded device of `server` that can take `bytes`.
-std::optional<StoreIndex> ChooseStore(const ClusterModel& model, ServerIndex server, double load,
-                                      double bytes, Eligibility eligibility);
+std::optional<StoreIndex> ChooseStore(
+    const ClusterModel& model, ServerIndex server, double load, double bytes,
+    Eligibility eligibility,
+    absl::FunctionRef<double(const Store&)> get_extra_load = [](const Store&) { return 0.0; });
 
 // Returns a device of `server` for each of `slots`, or nothing if they do not all fit. With
 // kOptional, no slot goes to a device that it would make hot.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/knob.h"
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
@@ -72,8 +73,14 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start
 
 Task<StatusOr<InstallBatch>> Repairer::FetchBatch(std::span<const BlockRange> ranges,
                                                   FetchContent content) {
-  PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await FetchForReplica(replica_, source_, ranges,
-                                                                        GetUrgency(), content));
+  return FetchBatchFrom(source_, ranges, content);
+}
+
+Task<StatusOr<InstallBatch>> Repairer::FetchBatchFrom(RepairSource source,
+                                                      std::span<const BlockRange> ranges,
+                                                      FetchContent content) {
+  PETAL_CO_ASSIGN_OR_RETURN(
+      RecordBatch batch, co_await FetchForReplica(replica_, source, ranges, GetUrgency(), content));
   std::vector<Replacement> replacements;
   replacements.reserve(batch.ranges.size());
   for (const BlockRange range : batch.ranges) replacements.push_back({range});
@@ -182,7 +189,10 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, ui
   if (urgency == RepairUrgency::kBlocking) co_return blocks.end;
   budget.HoldUntilDurable(std::move(turn), store_.WaitDurable(), urgency, record_count);
   // Within a window, the next fetch overlaps the commit. A cursor follows its data in the log.
-  if (budget.GetWindow(urgency) == 0) PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
+  if (budget.GetWindow(urgency) == 0 &&
+      !(KNOB("PIPE", 1) &&
+        (urgency == RepairUrgency::kRedundancy || urgency == RepairUrgency::kThirdCopy)))
+    PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
   co_return blocks.end;
 }
 

@@ -67,6 +67,9 @@ class Repairer {
 
   // Restoring redundancy goes before rebalancing, and a move may become either at any time.
   RepairUrgency GetUrgency() const;
+  Task<StatusOr<InstallBatch>> FetchBatchFrom(RepairSource source,
+                                              std::span<const BlockRange> ranges,
+                                              FetchContent content);
   Task<StatusOr<pb::MissedBlocks>> ListMissed(Gap gap, Version run_start,
                                               std::optional<Version> merge_end);
   // Returns `ranges` without the blocks that a delta has already copied in this run.

@@ -25,12 +25,23 @@ bool IsNewSubstitute(const Replica& replica) {
          std::ranges::count_if(config.replicas, &ReplicaEntry::IsInWriteSet) == 2;
 }
 
+std::vector<RepairSource> ListCurrentReplicas(const SegmentView& view) {
+  std::vector<RepairSource> sources;
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
+  }
+  return sources;
+}
+
 // Replaces blocks in all layers, except for the replica's newer writes.
 class SyncCopier : public Repairer {
  public:
   using Repairer::Repairer;
 
  protected:
+  // A third copy is fetched from both current replicas, for equal times, so the faster sends more.
+  Task<StatusOr<InstallBatch>> FetchBatch(std::span<const BlockRange> ranges,
+                                          FetchContent content) override;
   bool MustReachSource(const InstallBatch& batch) const override;
   StatusOr<InstallPlan> PlanInstall(const InstallBatch& batch) override;
   // A catch-up under a seal keeps its urgency.
@@ -39,6 +50,11 @@ class SyncCopier : public Repairer {
  private:
   // Returns the parts of `replacements` that lie below all records of this replica.
   std::vector<Replacement> ExcludeOwnRecords(std::span<const Replacement> replacements) const;
+  std::optional<RepairSource> FindSecondSource() const;
+
+  // How much longer the fetches from `source_` have taken than those from the second source.
+  Duration source_time_lead_{};
+  bool has_second_source_failed_ = false;
 };
 
 class DeltaCopier final : public SyncCopier {
@@ -82,6 +98,31 @@ class FullCopier final : public SyncCopier {
 
 void SyncCopier::LowerUrgency(RepairUrgency urgency) {
   if (urgency_ != RepairUrgency::kBlocking) urgency_ = std::max(urgency_, urgency);
+}
+
+std::optional<RepairSource> SyncCopier::FindSecondSource() const {
+  if (GetUrgency() != RepairUrgency::kThirdCopy || has_second_source_failed_) return std::nullopt;
+  for (RepairSource& source : ListCurrentReplicas(replica_.GetView())) {
+    if (source.store != source_.store) return std::move(source);
+  }
+  return std::nullopt;
+}
+
+Task<StatusOr<InstallBatch>> SyncCopier::FetchBatch(std::span<const BlockRange> ranges,
+                                                    FetchContent content) {
+  EventLoop& loop = context_.node.loop;
+  const Time start_time = loop.GetTime();
+  const std::optional<RepairSource> second_source = FindSecondSource();
+  if (second_source && source_time_lead_ > Duration::zero()) {
+    MarkCovered("repair.second_source");
+    StatusOr<InstallBatch> batch = co_await FetchBatchFrom(*second_source, ranges, content);
+    source_time_lead_ -= loop.GetTime() - start_time;
+    if (batch.ok()) co_return batch;
+    has_second_source_failed_ = true;
+  }
+  StatusOr<InstallBatch> batch = co_await FetchBatchFrom(source_, ranges, content);
+  if (second_source) source_time_lead_ += loop.GetTime() - start_time;
+  co_return batch;
 }
 
 bool SyncCopier::MustReachSource(const InstallBatch& batch) const {
@@ -284,11 +325,7 @@ Task<Status> SyncReplica(Replica& replica) {
       co_return absl::ResourceExhaustedError("the substitute has space only for trims");
     }
   }
-  const SegmentView& view = replica.GetView();
-  std::vector<RepairSource> sources;
-  for (const ReplicaEntry& entry : view.config.replicas) {
-    if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
-  }
+  const std::vector<RepairSource> sources = ListCurrentReplicas(replica.GetView());
   if (sources.empty()) co_return absl::UnavailableError("no current replica");
   const uint64_t index = loop.GetRandom() % sources.size();
   DeltaCopier copier(replica, sources[index], RepairUrgency::kDelta);

@@ -64,6 +64,7 @@ bool RepairBudget::IsIdle(RepairUrgency urgency) {
   // A device that serves many requests in parallel is never empty, but has lulls.
   double max_count = mean_count / 16;
   if (IsRemirroring(urgency)) {
+    if (share_.MayStartTransfer(load_.GetOutstandingCount() + load_.GetQueuedCount())) return true;
     max_count = std::max(max_count, std::min(kShortQueueCount, mean_count / 2));
   }
   return load_.GetQueuedCount() == 0 && load_.GetOutstandingCount() <= max_count;
@@ -97,6 +98,7 @@ void RepairBudget::PauseForCatchUp() { resume_time_ = loop_.GetTime() + kCatchUp
 
 void RepairBudget::RecordForegroundLatency(Time now, Duration latency) {
   window_.RecordForegroundLatency(now, latency);
+  share_.RecordRequest(now, load_.GetMeanCount(now));
   for (const RepairUrgency urgency :
        {RepairUrgency::kRedundancy, RepairUrgency::kThirdCopy, RepairUrgency::kBackground}) {
     Lane& lane = GetLane(urgency);
@@ -161,7 +163,9 @@ double RepairBudget::GetFloorTransferSize(RepairUrgency urgency, Direction direc
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
   return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
                    kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
-                   IsRemirroring(urgency) ? kMinRedundancyTransferSize : 0});
+                   IsRemirroring(urgency)
+                       ? std::max(kMinRedundancyTransferSize, share_.GetTransferSize())
+                       : 0});
 }
 
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
@@ -195,6 +199,8 @@ void RepairBudget::RecordTransfer(Direction direction, RepairUrgency urgency, ui
                                   Duration duration) {
   if (urgency == RepairUrgency::kBlocking) return;
   GetLane(urgency).priority_end = loop_.GetTime() + kLanePriorityTime;
+  if (IsRemirroring(urgency))
+    share_.RecordTransfer(loop_.GetTime(), static_cast<double>(record_count));
   if (!HasForegroundLoad()) return window_.RecordIdleTransfer(record_count, duration);
   if (GetWindow(urgency) != 0) return window_.RecordUse(loop_.GetTime());
   double& size = GetLane(urgency).transfer_sizes[static_cast<int>(direction)];

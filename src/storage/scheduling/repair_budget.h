@@ -6,6 +6,7 @@
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "storage/scheduling/load_meter.h"
+#include "storage/scheduling/repair_share.h"
 #include "storage/scheduling/repair_window.h"
 
 namespace petal {
@@ -102,6 +103,7 @@ class RepairBudget {
   EventLoop& loop_;
   LoadMeter& load_;
   RepairWindow window_;
+  RepairShare share_;
   // In kRepairOrder. Long copies hold their permits while they wait for an idle device.
   std::array<Lane, kRepairOrder.size()> lanes_;
   Semaphore blocking_fetches_;

@@ -1,6 +1,7 @@
 #include "metadata/leader/capacity/copy_limiter.h"
 
 #include "base/coverage.h"
+#include "base/knob.h"
 
 namespace petal {
 namespace {
@@ -21,7 +22,8 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
     return entry == nullptr ? !is_changing_(copy.first) : entry->state != ReplicaState::kSyncing;
   });
   const StoreCounters::Counters counters = context_.counters.Get(store);
-  return target.start_times.size() < (counters.has_repair_headroom ? kMaxConcurrentCopyCount : 1) ||
+  return target.start_times.size() <
+             (counters.has_repair_headroom ? kMaxConcurrentCopyCount : size_t(KNOB("COPIES", 3))) ||
          counters.utilization < kMinLimitedUtilization;
 }
 
