@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "base/knob.h"
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
 #include "metadata/planner/home_spread.h"
@@ -25,6 +24,10 @@ constexpr int kMaxBuildAttempts = 4;
 // Rings that cover the same servers are equally dense. The one with the fewest disks is chosen, or
 // a server would share most of its data with two neighbors.
 constexpr double kTieBreakWeight = 1e-9;
+// A device's slots at the same position count this many more times. They have the same neighbors,
+// so the device would be the source of all of them in one repair. Below 1, empty disks still
+// give the devices equal slot counts.
+constexpr double kPositionLoadCost = 0.9;
 
 struct RingScore {
   // This and `missing_rack_count` are as in SpreadDefects.
@@ -171,7 +174,7 @@ std::vector<StoreId> ChooseDevices(ClusterModel& model, const PlacementInput& in
     for (const PlacementDisk* disk : ring_disks)
       position_loads[disk->slots[slots.size()]] += disk->GetSlotBytes() + model.slot_allowance;
     const auto get_extra_load = [&](const Store& store) {
-      return KNOB("WP", 4) * position_loads[store.id];
+      return kPositionLoadCost * position_loads[store.id];
     };
     const bool is_up = model.servers[server].free_bytes[kRequired] >= 0;
     const std::optional<StoreIndex> store = ChooseStore(

@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 
-#include "base/knob.h"
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
 #include "metadata/planner/position_exchange.h"
@@ -104,13 +103,6 @@ void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
   std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
   if (pass.skips_up_devices) std::erase_if(slots, is_up);
   std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, pass.eligibility); });
-  if (KNOB("SPLIT", 0) && slots.size() > 24 &&
-      model.GetPositionCount() < KNOB("SPLIT", 0) * model.GetPositionBudget()) {  // SPLIT
-    std::vector<DiskSlot> halves[2];                                              // SPLIT
-    for (size_t i = 0; i < slots.size(); ++i) halves[i % 2].push_back(slots[i]);  // SPLIT
-    MoveInParts(model, position, halves[0], pass.eligibility, bisection_count);   // SPLIT
-    slots = halves[1];                                                            // SPLIT
-  }                                                                               // SPLIT
   MoveInParts(model, position, slots, pass.eligibility, bisection_count);
   if (pass.eligibility != kLastResort || bisection_count == kMaxBisectionsPerCall) return;
   for (const DiskSlot slot : ListLeavingSlots(model, position)) {

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <tuple>
 
-#include "base/knob.h"
 #include "metadata/planner/home_spread.h"
 
 namespace petal::planner {
@@ -15,6 +14,9 @@ constexpr double kRepeatedEdgeCost = 0.5;
 // Load that a server received in this plan counts this many more times, so that a rebuild has many
 // targets even if one server is empty.
 constexpr double kReceivedLoadCost = 3;
+// The same for the load of a repair, which lasts as long as its busiest device or server takes.
+// The repair of one position then outweighs the load of a full server.
+constexpr double kRepairLoadCost = 32;
 
 // Returns a value in [0, 1) that breaks ties differently at each position.
 double HashCandidate(TemplateId ring, uint32_t slot, ServerIndex server) {
@@ -121,7 +123,7 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
   // Where every server is a source, the balance matters more.
   const double repair_cost =
       request.is_repair && model.server_count > kMaxScatterWidth
-          ? KNOB("WS", 32) * static_cast<double>(model.server_count) / model.total_capacity
+          ? kRepairLoadCost * static_cast<double>(model.server_count) / model.total_capacity
           : 0;
 
   std::optional<ServerChoice> best;
@@ -196,8 +198,8 @@ std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, S
         return model.IsLost(slot) && model.stores[model.GetStore(slot)].server != server;
       })) {
     for (StoreCandidate& candidate : candidates) {
-      candidate.load += KNOB("WD", 32) * model.stores[candidate.store].repair_load;
-      candidate.added_load_factor += KNOB("WD", 32);
+      candidate.load += kRepairLoadCost * model.stores[candidate.store].repair_load;
+      candidate.added_load_factor += kRepairLoadCost;
     }
   }
   std::vector<StoreIndex> targets(slots.size());

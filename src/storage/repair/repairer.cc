@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "base/knob.h"
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
@@ -188,10 +187,9 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, ui
   // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
   if (urgency == RepairUrgency::kBlocking) co_return blocks.end;
   budget.HoldUntilDurable(std::move(turn), store_.WaitDurable(), urgency, record_count);
-  // Within a window, the next fetch overlaps the commit. A cursor follows its data in the log.
-  if (budget.GetWindow(urgency) == 0 &&
-      !(KNOB("PIPE", 1) &&
-        (urgency == RepairUrgency::kRedundancy || urgency == RepairUrgency::kThirdCopy)))
+  // Within a window, and in re-mirroring, the next fetch overlaps the commit. A cursor follows its
+  // data in the log.
+  if (budget.GetWindow(urgency) == 0 && !IsRemirroring(urgency))
     PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
   co_return blocks.end;
 }

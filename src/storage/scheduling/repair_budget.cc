@@ -48,10 +48,6 @@ bool IsDelta(RepairUrgency urgency) {
   return urgency == RepairUrgency::kDelta || urgency == RepairUrgency::kThirdCopyDelta;
 }
 
-bool IsRemirroring(RepairUrgency urgency) {
-  return urgency == RepairUrgency::kRedundancy || urgency == RepairUrgency::kThirdCopy;
-}
-
 Semaphore::Priority GetPriority(RepairUrgency urgency, bool is_covered) {
   const bool is_low = urgency == RepairUrgency::kDelta && is_covered;
   return is_low ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh;
@@ -64,7 +60,9 @@ bool RepairBudget::IsIdle(RepairUrgency urgency) {
   // A device that serves many requests in parallel is never empty, but has lulls.
   double max_count = mean_count / 16;
   if (IsRemirroring(urgency)) {
-    if (share_.MayStartTransfer(load_.GetOutstandingCount() + load_.GetQueuedCount())) return true;
+    if (loop_.GetTime() >= GetYieldEnd(urgency) &&
+        share_.MayStartTransfer(load_.GetOutstandingCount() + load_.GetQueuedCount()))
+      return true;
     max_count = std::max(max_count, std::min(kShortQueueCount, mean_count / 2));
   }
   return load_.GetQueuedCount() == 0 && load_.GetOutstandingCount() <= max_count;

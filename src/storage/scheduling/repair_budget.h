@@ -31,10 +31,15 @@ constexpr bool RestoresSecondCopy(RepairUrgency urgency) {
   return urgency <= RepairUrgency::kRedundancy;
 }
 
+constexpr bool IsRemirroring(RepairUrgency urgency) {
+  return urgency == RepairUrgency::kRedundancy || urgency == RepairUrgency::kThirdCopy;
+}
+
 // Gives background work the capacity of one device that foreground requests leave. The most urgent
 // work has the device's RepairWindow. Other work, and all while that is closed, has a floor so that
 // it always finishes: one transfer at a time starts when the device is idle, or for re-mirroring
-// nearly idle, and is sized to delay the next request by about one normal latency.
+// nearly idle or within its RepairShare, and is sized to delay the next request by about one normal
+// latency.
 class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };

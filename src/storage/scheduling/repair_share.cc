@@ -4,11 +4,14 @@
 #include <cmath>
 #include <utility>
 
-#include "base/knob.h"
-
 namespace petal {
 namespace {
 
+// Records for each foreground request. It binds where the clients slow down with the device.
+constexpr double kMaxRateFraction = 0.3;
+// A transfer starts behind at most this multiple of the usual queue.
+constexpr double kMaxQueueFactor = 1.25;
+constexpr double kMaxRecordCount = 128;
 // The usual queue is a mean over this time, and over at least this many requests.
 constexpr double kAveragingSeconds = 5;
 constexpr double kAveragingRequestCount = 256;
@@ -22,7 +25,7 @@ void RepairShare::RecordRequest(Time now, double mean_count) {
   recent_count_ = std::lerp(recent_count_, mean_count,
                             std::min(seconds / kAveragingSeconds, 1 / kAveragingRequestCount));
   usual_count_ = now < repair_end_time_ ? std::min(usual_count_, recent_count_) : recent_count_;
-  credit_ = std::min(credit_ + KNOB("SHARE", 0.35), 2 * GetTransferSize());
+  credit_ = std::min(credit_ + kMaxRateFraction, 2 * GetTransferSize());
 }
 
 void RepairShare::RecordTransfer(Time now, double record_count) {
@@ -31,11 +34,9 @@ void RepairShare::RecordTransfer(Time now, double record_count) {
 }
 
 bool RepairShare::MayStartTransfer(double outstanding_count) const {
-  return credit_ > 0 && outstanding_count <= KNOB("GATE", 0.8) * usual_count_;
+  return credit_ > 0 && outstanding_count <= kMaxQueueFactor * usual_count_;
 }
 
-double RepairShare::GetTransferSize() const {
-  return std::min(KNOB("SIZE", 1.5) * usual_count_, 128.0);
-}
+double RepairShare::GetTransferSize() const { return std::min(usual_count_, kMaxRecordCount); }
 
 }  // namespace petal

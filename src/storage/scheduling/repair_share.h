@@ -5,7 +5,7 @@
 namespace petal {
 
 // The share of a busy device that re-mirroring has without a RepairWindow. A transfer starts behind
-// a queue that is no longer than it usually was before the repair, so long queues get no longer.
+// a queue that is about as short as it usually was before the repair, so long queues get no longer.
 // All limits count requests, and so hold for a device of any speed. See journal/wide-repair.md.
 class RepairShare {
  public:

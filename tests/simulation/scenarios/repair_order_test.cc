@@ -62,11 +62,11 @@ class RepairOrderTest : public Scenario {
   }
 };
 
-TEST_F(RepairOrderTest, LoadedStoreCopiesOneSegmentWithASpareAtATime) {
+TEST_F(RepairOrderTest, LoadedStoreCopiesTwoSegmentsWithASpareAtATime) {
   SetDriveLatency(8ms);
   ClosedLoop load(simulation_, cluster_, "disk", 16, kBlockSize, kWideDiskSize);
   simulation_.RunFor(1s);
-  EXPECT_EQ(RunRemirroring(), 1);
+  EXPECT_EQ(RunRemirroring(), 2);
   EXPECT_TRUE(HasReached("metadata.copy_waits"));
   ASSERT_OK(load.Stop());
 }

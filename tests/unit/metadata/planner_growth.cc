@@ -72,6 +72,7 @@ uint64_t GrowthSimulation::KillRandomServer() {
   const std::vector<StoreId> devices = cluster.ListDevices(server);
   uint64_t bytes = 0;
   for (const StoreId store : devices) bytes += cluster.input.stores[store].used_bytes;
+  cluster.MarkDown(server);
   cluster.MarkLeaving(server);
   cluster.Evacuate();
   cluster.FinishCopies();

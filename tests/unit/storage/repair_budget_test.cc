@@ -34,8 +34,11 @@ class RepairBudgetTest : public ::testing::Test {
     while (true) {
       co_await Sleep(loop_, remote_time);
       const Semaphore::Permit turn = co_await budget_.WaitForTurn(urgency, is_covered);
-      record_count += budget_.GetTransferSize(RepairBudget::Direction::kRead, urgency, 256);
+      const uint64_t size = budget_.GetTransferSize(RepairBudget::Direction::kRead, urgency, 256);
+      record_count += size;
       co_await Sleep(loop_, 10ms);
+      if (records_transfers_)
+        budget_.RecordTransfer(RepairBudget::Direction::kRead, urgency, size, 10ms);
     }
   }
 
@@ -44,13 +47,30 @@ class RepairBudgetTest : public ::testing::Test {
   LoadMeter load_;
   RepairBudget budget_{loop_, load_};
   std::array<uint64_t, 2> record_counts_ = {};
+  bool records_transfers_ = false;
   TaskScope tasks_;
 };
 
 TEST_F(RepairBudgetTest, CopyGetsItsFloorAlthoughItAlsoWaitsForAnotherDevice) {
+  // The queue has doubled since the repair began, so it has no RepairShare.
+  budget_.RecordTransfer(RepairBudget::Direction::kRead, RepairUrgency::kRedundancy, 1, 1ms);
+  for (int i = 0; i < 8; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize);
   tasks_.Spawn(RunTransfers(RepairUrgency::kRedundancy, false, 40ms, record_counts_[0]));
   simulation_.RunFor(10s);
   EXPECT_NEAR(record_counts_[0], 10000 * RepairBudget::kMinRateFraction, 50);
+}
+
+TEST_F(RepairBudgetTest, OnlyRemirroringGetsAShareWhileTheQueueHasItsUsualLength) {
+  records_transfers_ = true;
+  simulation_.RunFor(20s);
+  for (const auto& [urgency, expected_count] : {std::pair(RepairUrgency::kRedundancy, 3000),
+                                                {RepairUrgency::kThirdCopy, 3000},
+                                                {RepairUrgency::kBackground, 500}}) {
+    TaskScope transfers;
+    transfers.Spawn(RunTransfers(urgency, false, 1ms, record_counts_[0] = 0));
+    simulation_.RunFor(10s);
+    EXPECT_NEAR(record_counts_[0], expected_count, 200);
+  }
 }
 
 TEST_F(RepairBudgetTest, OnlyRemirroringStartsBehindAShortQueue) {

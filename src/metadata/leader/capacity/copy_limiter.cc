@@ -1,12 +1,13 @@
 #include "metadata/leader/capacity/copy_limiter.h"
 
 #include "base/coverage.h"
-#include "base/knob.h"
 
 namespace petal {
 namespace {
 
 constexpr double kMinLimitedUtilization = 0.5;
+// One copy continues while the other waits for its source, or for a change of its config.
+constexpr size_t kMinConcurrentCopyCount = 2;
 // For a loaded store whose repair window one copy cannot fill.
 constexpr size_t kMaxConcurrentCopyCount = 3;
 // A copy stops counting after this time, so one that cannot finish does not block the others.
@@ -23,7 +24,7 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
   });
   const StoreCounters::Counters counters = context_.counters.Get(store);
   return target.start_times.size() <
-             (counters.has_repair_headroom ? kMaxConcurrentCopyCount : size_t(KNOB("COPIES", 3))) ||
+             (counters.has_repair_headroom ? kMaxConcurrentCopyCount : kMinConcurrentCopyCount) ||
          counters.utilization < kMinLimitedUtilization;
 }
 
