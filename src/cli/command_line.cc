@@ -106,6 +106,10 @@ CommandLine::CommandLine() : root_("Replicated virtual disks, served over NBD.",
                   "extension .pem")
       ->type_name("FILE");
   AddDurationOption(root_, "--timeout", options_.timeout, "How long to wait for the cluster");
+  root_
+      .add_option("--request-id", options_.request_id,
+                  "Repeating a command with the same ID succeeds, and changes nothing more")
+      ->type_name("ID");
   root_.add_flag("--json", options_.json, "Print the result as JSON");
 }
 

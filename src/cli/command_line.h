@@ -22,6 +22,8 @@ struct GlobalOptions {
   // --timeout: how long to wait for the cluster.
   Duration timeout = 10s;
   bool is_timeout_explicit = false;
+  // --request-id: commands with the same ID and arguments take effect once.
+  std::string request_id;
   // --json: print one JSON document in place of text.
   bool json = false;
 

@@ -1,6 +1,7 @@
 """What programs rely on: the codes of JSON errors, and the roles viewer and provisioner."""
 
 import json
+import signal
 
 from local_cluster import MIB, PETAL_BINARY, run_process
 
@@ -62,3 +63,27 @@ def test_roles_are_limited_to_their_commands(cluster, tmp_path):
     for command in ["disk export vm {}/image", "disk import {}/image copy", *DISK_CHANGES]:
         assert get_code("viewer", command) == "permission_denied", command
         assert get_code("provisioner", command) is None, command
+
+
+def test_commands_with_a_request_id_take_effect_once(new_cluster):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    create = "--request-id", "first", "disk", "create", "disk", "--size", "16M"
+    cluster.kill_nodes("metadata-0", signal_number=signal.SIGSTOP)
+    cluster.get_error("--timeout", "300ms", *create)
+    cluster.kill_nodes("metadata-0", signal_number=signal.SIGCONT)
+    for arguments in [create[2:], ("disk", "attach", "disk", "--gateway", "gateway-0"),
+                      ("snapshot", "create", "disk@image"),
+                      ("disk", "clone", "disk@image", "clone"),
+                      ("disk", "rename", "clone", "renamed"), ("disk", "delete", "renamed"),
+                      ("snapshot", "delete", "disk@image"),
+                      ("disk", "detach", "disk", "--gateway", "gateway-0", "--if-unused"),
+                      ("disk", "delete", "disk")]:
+        outputs = {cluster.run("--request-id", "first", *arguments) for _ in range(3)}
+        assert len(outputs) == 1
+    assert cluster.run_json("disk", "list") == []
+
+    cluster.run("--request-id", "second", *create[2:])
+    assert "exists" in cluster.get_error("--request-id", "third", *create[2:])
+    cluster.run("--request-id", "first", "disk", "delete", "disk")
+    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["disk"]

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <random>
@@ -17,8 +18,8 @@ constexpr Duration kCancelTimeout = 5s;
 
 // The owner would finish the snapshot of a command that has timed out, at an arbitrary later time.
 StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster,
-                                                   pb::AdminRequest request, Duration timeout) {
-  request.set_idempotency_key(GenerateIdempotencyKey());
+                                                   const pb::AdminRequest& request,
+                                                   Duration timeout) {
   StatusOr<pb::AdminResponse> created = CallAdminBlocking(cluster, request, timeout);
   if (!absl::IsDeadlineExceeded(created.status())) return created;
   pb::AdminRequest cancellation;
@@ -31,10 +32,18 @@ StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster
                                      "; the snapshot may still be created");
 }
 
+uint64_t ChooseIdempotencyKey(const std::string& request_id, const pb::AdminRequest& request) {
+  if (request_id.empty()) return GenerateIdempotencyKey();
+  const std::string bytes = request_id + '\0' + request.SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size()) | 1;
+}
+
 }  // namespace
 
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
-                                             const pb::AdminRequest& request) {
+                                             pb::AdminRequest request) {
+  if (request.idempotency_key() == 0)
+    request.set_idempotency_key(ChooseIdempotencyKey(global.request_id, request));
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   if (!ListNewSnapshots(request).empty())
     return CreateOrCancelSnapshot(cluster, request, global.timeout);

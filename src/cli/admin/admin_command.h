@@ -25,8 +25,7 @@ void AddServerCommands(CommandLine& command_line);
 void AddMetadataServerCommands(CommandLine& command_line);
 
 // Sends `request` to the cluster that --config names.
-StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
-                                             const pb::AdminRequest& request);
+StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global, pb::AdminRequest request);
 
 // Returns an error message for an option, or an empty string. The server validates names, but a
 // request cannot carry a string that is not UTF-8.

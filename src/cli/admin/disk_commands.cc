@@ -96,9 +96,16 @@ Status CheckUnused(const GlobalOptions& global, const pb::AdminRequest::DetachDi
     return MakeInUseError(fmt::format("\"{}\" is in use on {} by {}", info.name(), info.gateway(),
                                       FormatClients(info)));
   }
-  return absl::NotFoundError(
-      fmt::format("\"{}\" is not attached to {}, or the leader is older than 0.6.0", detach.name(),
-                  detach.gateway()));
+  // Without the attachment, the leader either fails the request or recognizes a repetition.
+  const pb::DiskInfo& disk = GetOnlyDisk(response);
+  const auto is_attached = [&](const auto& info) {
+    return std::ranges::count(info.attachments(), detach.gateway()) != 0;
+  };
+  if (disk.exports().empty() &&
+      (is_attached(disk) || std::ranges::any_of(disk.snapshots(), is_attached))) {
+    return absl::FailedPreconditionError("--if-unused needs a leader of version 0.6.0");
+  }
+  return absl::OkStatus();
 }
 
 void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
