@@ -18,6 +18,12 @@ inline BlockRange IntersectRanges(BlockRange left, BlockRange right) {
   return {begin, std::max(begin, std::min(left.end, right.end))};
 }
 
+// Ignores an empty `left`.
+inline BlockRange EncloseRanges(BlockRange left, BlockRange right) {
+  if (left.GetCount() == 0) return right;
+  return {std::min(left.begin, right.begin), std::max(left.end, right.end)};
+}
+
 inline bool AreOverlapping(BlockRange left, BlockRange right) {
   return std::max(left.begin, right.begin) < std::min(left.end, right.end);
 }

@@ -89,7 +89,7 @@ IndexPager::LeafRead* IndexPager::FetchLeaf(SegmentId segment, const LeafDirecto
     }
   }
   if (directory.HasPendingMutation(entry.blocks)) {
-    writer_.SettleLeaf(segment, entry, [](uint64_t) {});
+    writer_.SettleLeaf(segment, entry, entry.leaf->cached->index, [](uint64_t) {});
     entry = directory.FindLeaf(block);
   }
   return nullptr;
@@ -108,7 +108,8 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
   const LeafReference reference = {position->segment, position->entry.blocks.begin,
                                    position->entry.leaf->header.address};
   const LeafReadResult result = co_await ReadLeaf(io_, reference, buffer.GetBlocks(0));
-  const LeafRead read = std::move(*position);
+  LeafRead read = std::move(*position);
+  read.is_damaged = read.is_damaged || result == LeafReadResult::kCopyDamaged;
   reads_.erase(position);
   reads_by_leaf_.erase(read.entry.leaf);
   if (read.is_rewrite_requested) --pending_rewrite_count_;
@@ -118,16 +119,12 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
     status = MakeLeafError(read.segment, read.entry.blocks);
     backlog_.insert(read.segment);
     backlog_timer_.Cancel();
-  } else if (result == LeafReadResult::kLost ||
-             !cache_.InsertLeaf(read.segment, read.entry, buffer.GetBlocks(0))) {
+  } else if (result == LeafReadResult::kLost || !UseLeafBlock(read, buffer.GetBlocks(0))) {
     MarkCovered("blockstore.leaf_lost");
     status = MakeLeafError(read.segment, read.entry.blocks);
     log_.Fail(status);
-  } else {
-    ServeLookups(read);
-    const bool is_damaged = read.is_damaged || result == LeafReadResult::kCopyDamaged;
-    if (read.is_rewrite_requested || is_damaged)
-      RewriteLeaf(read.segment, read.entry.blocks.begin, is_damaged);
+  } else if (read.is_rewrite_requested || read.is_damaged) {
+    RewriteLeaf(read.segment, read.entry.blocks.begin, read.is_damaged);
   }
   for (const std::shared_ptr<Lookup>& lookup : read.lookups) {
     lookup->status.Update(status);
@@ -136,17 +133,31 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
   ScheduleBacklog(status.ok() ? kBacklogInterval : kBacklogRetryDelay);
 }
 
-void IndexPager::ServeLookups(const LeafRead& read) {
+bool IndexPager::UseLeafBlock(const LeafRead& read, ByteSpan block) {
+  const LeafEntry& entry = read.entry;
+  std::optional<BlockRange> pages = writer_.FindSettledBlocks(read.segment, entry);
+  std::optional<BlockIndex> partial_index;
+  if (!pages.has_value() || read.is_rewrite_requested || read.is_damaged ||
+      cache_.AdmitLeaf(read.segment, entry.blocks)) {
+    if (!cache_.InsertLeaf(read.segment, entry, block)) return false;
+  } else {
+    for (const auto& lookup : read.lookups) pages = EncloseRanges(*pages, lookup->blocks);
+    partial_index = cache_.DecodePages(entry, block, *pages);
+    if (!partial_index.has_value()) return false;
+  }
+  BlockIndex& index = partial_index ? *partial_index : entry.leaf->cached->index;
   auto next = read.lookups.begin();
   const auto serve_lookups_before = [&](uint64_t sequence) {
     for (; next != read.lookups.end() && (*next)->sequence < sequence; ++next) {
-      (*next)->visitor(read.entry.leaf->cached->index,
-                       IntersectRanges((*next)->blocks, read.entry.blocks));
+      (*next)->visitor(index, IntersectRanges((*next)->blocks, entry.blocks));
     }
   };
-  if (!GetDirectory(read.segment).HasPendingMutation(read.entry.blocks))
-    return serve_lookups_before(UINT64_MAX);
-  writer_.SettleLeaf(read.segment, read.entry, serve_lookups_before);
+  if (GetDirectory(read.segment).HasPendingMutation(entry.blocks)) {
+    writer_.SettleLeaf(read.segment, entry, index, serve_lookups_before);
+  } else {
+    serve_lookups_before(UINT64_MAX);
+  }
+  return true;
 }
 
 BlockRange IndexPager::GetResidentPrefix(SegmentId segment, BlockRange blocks) const {

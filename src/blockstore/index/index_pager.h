@@ -95,7 +95,8 @@ class IndexPager {
   LeafRead* FetchLeaf(SegmentId segment, const LeafDirectory& directory, uint64_t block,
                       LeafEntry& entry);
   Task<> RunRead(std::list<LeafRead>::iterator position);
-  void ServeLookups(const LeafRead& read);
+  // Serves the lookups, and settles the leaf. Returns false if it is malformed.
+  bool UseLeafBlock(const LeafRead& read, ByteSpan block);
   void RunCompletions();
   void ReleaseRequestedPins();
   // Settles the mutations that span many leaves, a few leaves at a time.

@@ -14,16 +14,34 @@ void LeafCache::SetLimit(uint64_t limit_bytes) {
     eviction_timer_.StartIfIdle(Duration::zero(), [this] { EvictLeaves(); });
 }
 
-bool LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block) {
+bool LeafCache::AdmitLeaf(SegmentId segment, BlockRange blocks) {
+  if (size_ < limit_bytes_ / 16 * 15 || IsPinned(segment, blocks)) return true;
+  if (recent_misses_.size() <= leaves_.size() / 4) recent_misses_.resize(leaves_.size() / 2 + 1);
+  // absl::Hash differs between processes, and a simulator seed must replay exactly.
+  constexpr uint64_t kMultiplier = 0xff51afd7ed558ccd;
+  const uint64_t hash =
+      ((uint64_t{segment.disk} << 32 | segment.index) * kMultiplier + blocks.begin + 1) *
+      kMultiplier;
+  return std::exchange(recent_misses_[(hash >> 32) % recent_misses_.size()], hash) == hash;
+}
+
+std::optional<BlockIndex> LeafCache::DecodePages(const LeafEntry& entry, ByteSpan block,
+                                                 BlockRange pages) {
   BlockIndex index;
   ByteReader reader(block);
-  bool is_valid = block.empty() || ApplyPatch(reader, entry.blocks, index, replaced_entries_);
+  bool is_valid =
+      block.empty() || ApplyPatch(reader, entry.blocks, pages, index, replaced_entries_);
   for (reader = ByteReader(entry.leaf->GetDelta()); is_valid && reader.GetRemainingSize() > 0;) {
-    is_valid = ApplyPatch(reader, entry.blocks, index, replaced_entries_);
+    is_valid = ApplyPatch(reader, entry.blocks, pages, index, replaced_entries_);
   }
   replaced_entries_.Drain([](Location) {});
-  if (is_valid) InsertLeaf(segment, entry, std::move(index));
-  return is_valid;
+  return is_valid ? std::optional(std::move(index)) : std::nullopt;
+}
+
+bool LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block) {
+  std::optional<BlockIndex> index = DecodePages(entry, block, entry.blocks);
+  if (index.has_value()) InsertLeaf(segment, entry, std::move(*index));
+  return index.has_value();
 }
 
 void LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex index) {

@@ -26,6 +26,11 @@ class LeafCache {
   bool HasSpace() const { return size_ < limit_bytes_ / 2; }
   void SetLimit(uint64_t limit_bytes);
 
+  // Returns whether a leaf that has missed should be inserted. A full cache takes it only if it has
+  // missed recently, because decoding a whole leaf costs much more than decoding one page.
+  bool AdmitLeaf(SegmentId segment, BlockRange blocks);
+  // Returns the records in the pages that overlap `pages`. Otherwise as InsertLeaf.
+  std::optional<BlockIndex> DecodePages(const LeafEntry& entry, ByteSpan block, BlockRange pages);
   // Makes a leaf resident. `block` is its verified block, or empty if it has none. Returns false if
   // that or its delta is malformed.
   bool InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block);
@@ -46,6 +51,7 @@ class LeafCache {
   std::list<CachedLeaf> leaves_;  // The next to evict is first.
   std::vector<std::pair<SegmentId, IndexPin::weak_type>> pins_;
   uint64_t size_ = 0;
+  std::vector<uint64_t> recent_misses_;  // Hashes of leaves, each at the index that it determines.
   uint64_t limit_bytes_ = 64 * kMiB;
   FreeQueue replaced_entries_;
   Timer eviction_timer_;

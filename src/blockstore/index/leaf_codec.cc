@@ -77,6 +77,24 @@ class PatchEncoder {
   uint64_t block_;
 };
 
+struct PatchRun {
+  BlockRange blocks;
+  Layer layer = 0;
+  ByteSpan entries;  // Empty for tombstones.
+
+  // Returns false at the end of the patch.
+  bool ReadNext(ByteReader& reader) {
+    const uint64_t header = reader.ReadVarint();
+    if (header == 0) return false;
+    blocks.begin = reader.ReadDifference(blocks.end);
+    blocks.end = blocks.begin + (header >> kRunFlagCount);
+    if ((header & kNewLayerFlag) != 0) layer = reader.ReadVarint();
+    entries = reader.ReadBytes(
+        (header & kTombstoneFlag) != 0 ? 0 : blocks.GetCount() * sizeof(IndexEntry));
+    return true;
+  }
+};
+
 }  // namespace
 
 void EncodePatch(const IndexView& index, BlockRange blocks, Layer first_layer, ByteVector& output) {
@@ -113,27 +131,34 @@ uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size
   return std::max(end, blocks.begin + 1);
 }
 
-bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockIndex& index, FreeQueue& replaced) {
+bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange pages, BlockIndex& index,
+                FreeQueue& replaced) {
+  pages = {GetPageStart(pages.begin), GetPageStart(pages.end + kPageBlockCount - 1)};
   BlockRange blocks = {reader.ReadVarint()};
   blocks.end = blocks.begin + reader.ReadVarint();
-  auto layer = static_cast<Layer>(reader.ReadVarint());
+  const auto first_layer = static_cast<Layer>(reader.ReadVarint());
   if (!ContainsRange(bounds, blocks)) return false;
-  index.Erase(blocks, {.begin = layer}, replaced);
-  for (BlockRange run = {blocks.begin, blocks.begin};;) {
-    const uint64_t header = reader.ReadVarint();
-    if (header == 0) return reader.IsValid();
-    run.begin = reader.ReadDifference(run.end);
-    run.end = run.begin + (header >> kRunFlagCount);
-    if ((header & kNewLayerFlag) != 0) layer = reader.ReadVarint();
-    if (!ContainsRange(blocks, run) || run.GetCount() == 0) return false;
-    if ((header & kTombstoneFlag) != 0) {
-      index.PutTombstones(run, layer, replaced);
-      continue;
-    }
-    const ByteSpan entries = reader.ReadBytes(run.GetCount() * sizeof(IndexEntry));
-    if (!reader.IsValid() || run.end > GetPageStart(run.begin) + kPageBlockCount) return false;
-    index.PutEntries(run.begin, layer, entries);
+  PatchRun run = {{blocks.begin, blocks.begin}, first_layer};
+  bool has_run = run.ReadNext(reader);
+  if (index.GetEncodedSize() > 0 && AreOverlapping(blocks, pages)) {
+    // Most patches overwrite records in place, which is much faster than erasing them.
+    const bool overwrites_layer = has_run && run.blocks == blocks && run.layer >= first_layer;
+    if (overwrites_layer && run.layer > first_layer)
+      index.Erase(blocks, {first_layer, run.layer}, replaced);
+    index.Erase(blocks, {.begin = overwrites_layer ? run.layer + 1 : first_layer}, replaced);
   }
+  for (; has_run; has_run = run.ReadNext(reader)) {
+    if (!reader.IsValid() || !ContainsRange(blocks, run.blocks)) return false;
+    if (!AreOverlapping(run.blocks, pages)) continue;
+    if (run.entries.empty()) {
+      index.PutTombstones(IntersectRanges(run.blocks, pages), run.layer, replaced);
+    } else if (run.blocks.end <= GetPageStart(run.blocks.begin) + kPageBlockCount) {
+      index.PutEntries(run.blocks.begin, run.layer, run.entries);
+    } else {
+      return false;
+    }
+  }
+  return reader.IsValid();
 }
 
 }  // namespace petal::blockstore

@@ -19,9 +19,24 @@ ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
 
 }  // namespace
 
-void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry,
+std::optional<BlockRange> LeafWriter::FindSettledBlocks(SegmentId segment,
+                                                        const LeafEntry& entry) const {
+  BlockRange blocks;
+  size_t delta_size = entry.leaf->GetDelta().size();
+  for (const PendingMutation& pending : state_.GetReplica(segment).leaves.GetPendingMutations()) {
+    if (!AreOverlapping(pending.mutation.blocks, entry.blocks)) continue;
+    delta_size += pending.records.size() * sizeof(IndexEntry);
+    if (pending.mutation.type != RecordType::kWrite || delta_size > max_leaf_size_ ||
+        entry.leaf->header.summary.HasFlag(LeafSummary::kDamageFlag)) {
+      return std::nullopt;
+    }
+    blocks = EncloseRanges(blocks, pending.mutation.blocks);
+  }
+  return blocks;
+}
+
+void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex& index,
                             absl::FunctionRef<void(uint64_t)> before_mutation) {
-  BlockIndex& index = entry.leaf->cached->index;
   LeafSummary summary = entry.leaf->header.summary;
   patches_.clear();
   const auto apply_part = [&](const PendingMutation& part) {
@@ -48,11 +63,14 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry,
   }
   before_mutation(UINT64_MAX);
   freed_.Drain([this](Location location) { changes_.removed.push_back(location); });
-  cache_.UpdateSize(*entry.leaf->cached);
-  if (ShouldRewrite(*entry.leaf) &&
-      TryRewrite(segment, entry, entry.leaf->GetDelta().size() + patches_.size()))
-    return;
-  summary.data_block_count = index.GetDataBlockCount();
+  if (entry.leaf->cached == nullptr) {
+    summary.data_block_count += changes_.added.size() - changes_.removed.size();
+  } else {
+    summary.data_block_count = index.GetDataBlockCount();
+    cache_.UpdateSize(*entry.leaf->cached);
+    const size_t delta_size = entry.leaf->GetDelta().size() + patches_.size();
+    if (ShouldRewrite(*entry.leaf) && TryRewrite(segment, entry, delta_size)) return;
+  }
   BeginRecord(record_, RecordType::kPatchLeaf, segment);
   changes_.Encode(record_);
   changes_.added.clear();
@@ -143,7 +161,7 @@ LeafWriter::NewLeaf LeafWriter::CopyRecords(const IndexView& index, BlockRange b
   NewLeaf leaf = {blocks, EncodeLeafRecords(index, blocks)};
   ByteReader reader(leaf.bytes);
   FreeQueue replaced;
-  PETAL_CHECK(leaf.bytes.empty() || ApplyPatch(reader, blocks, leaf.index, replaced));
+  PETAL_CHECK(leaf.bytes.empty() || ApplyPatch(reader, blocks, blocks, leaf.index, replaced));
   if (leaf.index.GetEncodedSize() == 0) leaf.bytes.clear();
   return leaf;
 }

@@ -30,9 +30,11 @@ class LeafWriter {
              size_t max_leaf_size)
       : state_(state), log_(log), cache_(cache), backend_(backend), max_leaf_size_(max_leaf_size) {}
 
-  // Applies the pending mutations of a resident leaf. `before_mutation` gets the sequence of each,
-  // and UINT64_MAX after the last.
-  void SettleLeaf(SegmentId segment, const LeafEntry& entry,
+  // Returns the blocks whose pages SettleLeaf needs, or nullopt if it needs a resident leaf.
+  std::optional<BlockRange> FindSettledBlocks(SegmentId segment, const LeafEntry& entry) const;
+  // Applies the pending mutations of a leaf to `index`, which is the cached one if the leaf is
+  // resident. `before_mutation` gets the sequence of each, and UINT64_MAX after the last.
+  void SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex& index,
                   absl::FunctionRef<void(uint64_t)> before_mutation);
   // Writes a resident, settled leaf to new blocks, which empties its delta. If the device is full,
   // it moves the records to the delta if `is_damaged`.
