@@ -1,4 +1,4 @@
-# E12: two expulsions cause ENOSPC below the usable capacity (open)
+# E12: two expulsions cause ENOSPC below the usable capacity
 
 **Found by** an independent tester (a model) of deployments.
 
@@ -9,7 +9,7 @@ The manual says that an expelled server counts until it is removed.
 expelled, which is 7/8 of its former value, and re-mirroring fills devices past the 90% at which they refuse new data.
 On real processes, the fuller devices refused writes at 272 MiB, below even the lowered capacity of 277 MiB.
 
-**Why it stays open.** Two copies of the former capacity need 7.2 devices, and seven are left, so no placement keeps it. Below that, keeping that space for new data would leave older data with one copy.
+**Fix.** Two copies of the former capacity need 7.2 devices, and seven are left, so it must fall. It now falls to 95% of those seven, and a device
+accepts new data up to 96%; see [true usable capacity](../true-usable-capacity.md).
 
-**Expected failure.** `CapacityBugTest.KnownBugTwoExpulsionsLowerTheUsableCapacity`. It does not cover the refusals
-below the lowered capacity, which depend on the placement.
+**Test.** `TwoExpulsionTest`.

@@ -10,7 +10,7 @@
 
 The first version released all reservations beyond one server's share. Its tester (a model) filled that space, after which a fifth of the overwrites on other disks failed.
 
-**Left.** Further new data gets `ENOSPC` (`KnownBugRackOutageLowersTheUsableCapacity`). Six servers cannot hold two copies of the usable capacity of nine, so
+**Left.** Further new data gets `ENOSPC`, and `status` shows that lower usable capacity. Six servers cannot hold two copies of the usable capacity of nine, so
 either new data or overwrites must fail.
 
 **Cost.** Where the spares' reservations do not fit anyway, overwrites run out of space up to 3% of a device sooner.

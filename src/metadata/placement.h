@@ -160,6 +160,9 @@ PlacementChange PlanReturn(const PlacementInput& input, const FormerHomes& forme
 // moved slot at its old device until the copy is done.
 PlacementChange PlanRebalancing(const PlacementInput& input);
 
+// Moves one position off `store`, to devices that stay within `max_fill`, whatever their racks.
+PlacementChange PlanRelief(const PlacementInput& input, StoreId store, double max_fill);
+
 // Returns the servers whose remaining devices hold the share of a leaving one. Deleting that device
 // from `input` would make PlanRebalancing move the share a second time.
 std::set<ServerId> ListServersWithFailedShares(const PlacementInput& input);

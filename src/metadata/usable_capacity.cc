@@ -13,6 +13,9 @@ namespace {
 constexpr double kMaxGrowthFill = 0.10;
 // This last fraction of the usable bytes is not lent, so that a full cluster's limits are stable.
 constexpr double kUnlentFraction = 0.05;
+// The mean fill after expulsions beyond the reserve. The rest up to kMaxExtendedWriteFill is for
+// uneven devices.
+constexpr double kFillWithoutReserve = 0.95;
 constexpr int kBisectionCount = 14;
 
 // Returns the bytes that fit with all of their copies on different servers. `capacities` is
@@ -87,16 +90,17 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
   std::ranges::sort(present_capacities);
   const double member_usable_bytes =
       ComputeLossTolerantBytes(member_capacities, mean_copy_count, mean_copy_count - kMinCopyCount);
+  const double present_usable_bytes = ComputeMirroredBytes(present_capacities, mean_copy_count);
   UsableCapacity capacity{
-      .usable_bytes =
-          std::min(ComputeMirroredBytes(present_capacities, mean_copy_count), member_usable_bytes),
+      .usable_bytes = std::min(present_usable_bytes * (kFillWithoutReserve / kMaxWriteFill),
+                               member_usable_bytes),
       .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities, mean_copy_count, 0),
       .one_copy_bytes = member_usable_bytes / mean_copy_count,
       .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2,
       .mean_copy_count = mean_copy_count};
   if (capacity.has_server_reserve) {
-    capacity.device_count = present_device_count * capacity.usable_bytes /
-                            ComputeMirroredBytes(present_capacities, mean_copy_count);
+    capacity.device_count =
+        present_device_count * std::min(1.0, capacity.usable_bytes / present_usable_bytes);
   }
   return capacity;
 }
@@ -137,7 +141,8 @@ FillQuota DivideBudget(std::span<const DeviceFill> devices, double usable_bytes,
                   .growth_fill = std::clamp(lent_bytes / capacity_bytes, 0.0, kMaxGrowthFill)};
   const auto is_within_budget = [&] {
     double total_bytes = 0;
-    for (const DeviceFill device : devices) total_bytes += quota.GetLimitBytes(device);
+    for (const DeviceFill device : devices)
+      total_bytes += std::max(device.data_bytes, quota.GetLimitBytes(device));
     return total_bytes <= budget_bytes;
   };
   if (is_within_budget()) return quota;

@@ -10,6 +10,8 @@ inline constexpr double kMaxOptionalFill = 0.80;
 inline constexpr double kMaxFill = 0.85;
 // The soft limit: owners refuse writes that need new space on a fuller device.
 inline constexpr double kMaxWriteFill = 0.90;
+// The leader extends that limit for a device that a write needs in a nearly full cluster.
+inline constexpr double kMaxExtendedWriteFill = 0.96;
 // The leader counts a copy to a fuller device as stalled, so that the planner may move its slot.
 inline constexpr double kStalledCopyFill = 0.97;
 // Repair allocates nothing on a fuller device. Restoring redundancy may use most of the reserve.
@@ -24,6 +26,7 @@ inline constexpr double kOutOfSpaceFill = 0.975;
 
 static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
               "a device must shed slots before it refuses writes");
+static_assert(kMaxExtendedWriteFill < kStalledCopyFill, "new data must stop no copy");
 static_assert(kStalledCopyFill < kMaxBackgroundRepairFill,
               "the leader must recognize every copy that repair has stopped");
 static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&

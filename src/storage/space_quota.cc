@@ -58,8 +58,9 @@ uint64_t SpaceQuota::GetWritableBytes() {
   if (HasUsageChanged(usage, reported_used_bytes_, kReportDivisor)) request_report_();
   const auto used_bytes = static_cast<double>(usage.used_bytes);
   const double data_bytes = used_bytes - static_cast<double>(extra_bytes_);
+  const double max_fill = has_extended_fill_ ? kMaxExtendedWriteFill : kMaxWriteFill;
   const double writable_bytes =
-      std::min(kMaxWriteFill * static_cast<double>(usage.capacity_bytes) - used_bytes,
+      std::min(max_fill * static_cast<double>(usage.capacity_bytes) - used_bytes,
                static_cast<double>(limit_bytes_) - data_bytes);
   return static_cast<uint64_t>(std::max(0.0, writable_bytes));
 }
@@ -87,8 +88,11 @@ void SpaceQuota::RemoveReservations(const void* connection, Time min_time) {
 
 uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
   const uint64_t unreserved_bytes = writable_bytes - std::min(writable_bytes, reserved_bytes_);
+  // The rest of a device with the extended fill could not take the allowances.
   const uint64_t total_bytes =
-      std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
+      has_extended_fill_
+          ? 0
+          : std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
   if (writable_bytes != 0 && writable_bytes >= reserved_bytes_) last_grant_time_ = now;
   Reservation& peak = allowance_peaks_.front();
   if (now >= peak.time + kPeakInterval) {

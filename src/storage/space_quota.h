@@ -21,7 +21,8 @@ class SpaceQuota {
       : blocks_(blocks), memory_(memory), request_report_(std::move(request_report)) {}
 
   // `limit_bytes` answers the last report. It stays in force while no leader is reachable.
-  void SetLimit(uint64_t limit_bytes) {
+  void SetLimit(uint64_t limit_bytes, bool has_extended_fill) {
+    has_extended_fill_ = has_extended_fill;
     limit_bytes_ = static_cast<double>(limit_bytes) + promoted_bytes_;
   }
   // See SegmentConfig::GetExtraReplicas.
@@ -61,6 +62,7 @@ class SpaceQuota {
   const MemoryShare& memory_;
   std::function<void()> request_report_;
   double limit_bytes_ = std::numeric_limits<double>::infinity();
+  bool has_extended_fill_ = false;
   // Of the replicas that have ceased to be extra since the last report. They are not new data.
   double promoted_bytes_ = 0;
   absl::flat_hash_set<SegmentId> extra_segments_;

@@ -22,6 +22,7 @@
 #include "storage/scrub/scrubber.h"
 #include "storage/store_metrics.h"
 #include "storage/store_set.h"
+#include "storage/write_limit_updater.h"
 
 namespace petal {
 namespace {
@@ -253,6 +254,7 @@ class StorageNode final : public StorageServer,
   }
 
   pb::Request BuildHeartbeat() override {
+    write_limits_.RecordHeartbeat();
     const Time now = node_.loop.GetTime();
     const bool includes_disk_usage = now >= disk_usage_time_;
     if (includes_disk_usage) disk_usage_time_ = now + kDiskUsageInterval;
@@ -268,10 +270,7 @@ class StorageNode final : public StorageServer,
   }
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
-    for (const pb::WriteLimits::Store& limit : response.write_limits().stores()) {
-      LocalStore* store = stores_.FindStore(limit.id());
-      if (store != nullptr) store->GetQuota().SetLimit(limit.limit_bytes());
-    }
+    write_limits_.ApplyLimits(response.write_limits());
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
@@ -317,6 +316,10 @@ class StorageNode final : public StorageServer,
   void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
     if (request.has_find_path())
       return leader_.AnswerPathQuery(request.find_path(), Responder(channel, request));
+    if (request.has_request_space()) {
+      return write_limits_.ForwardSpaceRequest(channel.GetPeer().name(), request,
+                                               Responder(channel, request));
+    }
     if (request.has_check_devices()) {
       pb::Response response;
       response.set_has_working_device(std::ranges::any_of(
@@ -379,6 +382,8 @@ class StorageNode final : public StorageServer,
     } else if (request.has_open_device() || request.has_close_device() ||
                request.has_release_device()) {
       device_changer_.HandleRequest(request, std::move(responder));
+    } else if (request.has_refresh_write_limits()) {
+      write_limits_.RefreshLimits(std::move(responder));
     } else if (request.has_announce_leader()) {
       leader_.FollowLeader(request.announce_leader());
       responder.SendStatus(absl::OkStatus());
@@ -492,6 +497,7 @@ class StorageNode final : public StorageServer,
   DeviceChanger device_changer_{node_.loop, host_, stores_, *this};
   bool is_stopping_ = false;
   Time disk_usage_time_;
+  WriteLimitUpdater write_limits_{node_, stores_, leader_};
   TaskScope tasks_;
 };
 

@@ -1,9 +1,11 @@
 """A cluster that is filled to its limit, with and without the failure of a server."""
 
+import random
+
 import nbd
 import pytest
 
-from local_cluster import MIB, PETAL_BINARY, run_process
+from local_cluster import MIB, PETAL_BINARY, run_process, wait_until
 from nbd_io import PATTERN_LENGTH, STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
 
 
@@ -57,6 +59,23 @@ def test_full_cluster_serves_overwrites_and_remirrors_after_the_loss_of_a_server
     cluster.wait_until_healthy()
     cluster.stop_node("storage-1")
     assert has_stripes(uri, 2, 0, length) and has_pattern(other_uri, seed=2)
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_import_fits_up_to_the_usable_capacity_of_the_empty_cluster(new_cluster, tmp_path,
+                                                                    copy_count):
+    cluster = new_cluster
+    cluster.create("--devices", 4, "--device-size", "24M", "--copies", copy_count, server_count=5)
+    usable_bytes = cluster.run_json("status")["usable_bytes"]
+    image = random.Random(1).randbytes(usable_bytes * 99 // 100 // STRIPE_SIZE * STRIPE_SIZE)
+    (tmp_path / "image").write_bytes(image)
+    cluster.run("disk", "import", tmp_path / "image", "disk", "--raw")
+    assert cluster.run_json("status")["usable_bytes"] == usable_bytes
+    cluster.stop_node("storage-0")
+    wait_until(lambda: cluster.run_json("status")["up_server_count"] == 4, "the server is down")
+    cluster.run("server", "remove", "storage-0")
+    cluster.run("disk", "export", "disk", tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == image
 
 
 def test_timeout_ends_the_wait_for_copies_that_have_no_target(cluster):

@@ -99,9 +99,9 @@ StatusOr<pb::ServerInfo> SelectDevice(pb::ServerInfo server, const std::string& 
     return absl::NotFoundError(
         fmt::format("device {} of {} was removed; see 'petal events'", label, server.name()));
   }
-  const pb::DeviceInfo device = *match;
+  pb::DeviceInfo device = std::move(*match);
   devices.Clear();
-  *devices.Add() = device;
+  *devices.Add() = std::move(device);
   server.set_state(device.state());
   return server;
 }

@@ -23,6 +23,8 @@ constexpr uint32_t kImmediateAttemptCount = 3;
 // Each refusal stalls the disk for about 1 s, so the delay between attempts doubles up to 32 s.
 constexpr Duration kMinRefusalDelay = 4s;
 constexpr uint32_t kMaxRefusalDelayDoublings = 3;
+// Other writes can take the space that the leader has granted for one.
+constexpr int kMaxGrantCount = 16;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 // A whiteout takes about 44 bytes of a device, because the log reserves space for checkpoints.
@@ -244,6 +246,21 @@ Task<> SpaceChecker::RunCheck(Request& request) {
 }
 
 Task<Status> SpaceChecker::ClaimSpace(Request& request) {
+  for (int attempt = 1;; ++attempt) {
+    SpaceClaims missing_claims;
+    const Status status = co_await ClaimGrantedSpace(request, missing_claims);
+    if (!missing_claims.empty() && attempt < kMaxGrantCount) {
+      Segment* segment = nullptr;
+      ForEachPart(request, [&](Part part) { segment = part.segment; });
+      const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
+      if (has_space) continue;
+    }
+    if (absl::IsResourceExhausted(status)) MarkCovered("client.no_space");
+    co_return status;
+  }
+}
+
+Task<Status> SpaceChecker::ClaimGrantedSpace(Request& request, SpaceClaims& missing_claims) {
   EventLoop& loop = context_.GetLoop();
   const Time start_time = loop.GetEventTime();
   std::vector<Part> parts;
@@ -281,11 +298,11 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
       co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));
     } else if (!std::ranges::all_of(claims, MayFitAlone) ||
                (is_overdue && !std::ranges::all_of(claims, MayFitWithOthers))) {
+      missing_claims = claims;
       break;
     }
     co_await Sleep(loop, kPollInterval);
   }
-  MarkCovered("client.no_space");
   co_return absl::ResourceExhaustedError(
       "no space is left for new data; trim or delete data, or add servers");
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/requests/request.h"
+#include "client/requests/space_requester.h"
 #include "client/segment.h"
 #include "protocol/geometry.h"
 #include "runtime/task.h"
@@ -69,7 +70,10 @@ class SpaceChecker {
   // Returns whether a block that `request` stores would get one copy for lack of space.
   bool LacksSpareSpace(const Request& request);
   Task<> RunCheck(Request& request);
+  // As ClaimGrantedSpace, but asks the leader for the space that is missing.
   Task<Status> ClaimSpace(Request& request);
+  // If a store accepts too little, it sets `missing_claims` to all claims of `request`.
+  Task<Status> ClaimGrantedSpace(Request& request, SpaceClaims& missing_claims);
   // Returns false if a segment of `request` still lacks the space for a spare.
   Task<bool> WaitForSpare(const Request& request, Time deadline);
   // Sets new_block_count to its exact value.
@@ -83,6 +87,7 @@ class SpaceChecker {
   std::vector<Request*> requests_;
   Timer release_timer_;
   Time spare_refusal_expiry_time_;
+  SpaceRequester requester_{context_};
   TaskScope tasks_;
 };
 

@@ -171,6 +171,9 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
       return responder.Send(std::move(result));
     tasks_.Spawn(
         Respond(RecordServerStop(context_, request.server_heartbeat()), std::move(responder)));
+  } else if (role == pb::ROLE_STORAGE && request.has_request_space()) {
+    tasks_.Spawn(
+        Respond(space_broker_.HandleRequest(request.request_space()), std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_probe()) {
     pb::Response response;
     response.set_is_reachable(servers_.GetEndpoints().contains(request.probe().address()));
@@ -238,9 +241,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
   problem_finder_.GetReportedProblems().RecordHeartbeat(*session, heartbeat);
   pb::Response response;
   for (const StoreId store : healthy) {
-    pb::WriteLimits::Store& limit = *response.mutable_write_limits()->add_stores();
-    limit.set_id(store);
-    limit.set_limit_bytes(context_.space.GetWriteLimit(store));
+    *response.mutable_write_limits()->add_stores() = context_.space.GetWriteLimit(store);
   }
   return response;
 }

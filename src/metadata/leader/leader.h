@@ -5,6 +5,7 @@
 
 #include "metadata/leader/admin/admin_service.h"
 #include "metadata/leader/admin/backup_writer.h"
+#include "metadata/leader/capacity/space_broker.h"
 #include "metadata/leader/membership/feature_gate.h"
 #include "metadata/leader/membership/state_proof.h"
 #include "metadata/leader/reconfiguration/snapshot_watchdog.h"
@@ -62,6 +63,7 @@ class Leader final : private StateObserver {
   FailureDetector detector_;
   Reconciler reconciler_;
   MembershipManager membership_;
+  SpaceBroker space_broker_{context_, servers_, membership_};
   ProblemFinder problem_finder_;
   AdminService admin_;
   SnapshotWatchdog snapshot_watchdog_{context_, admin_.GetReporter()};

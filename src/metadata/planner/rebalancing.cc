@@ -24,6 +24,12 @@ PlacementChange PlanRebalancing(const PlacementInput& input) {
   return model.BuildChange();
 }
 
+PlacementChange PlanRelief(const PlacementInput& input, StoreId store, double max_fill) {
+  auto model = planner::ClusterModel::BuildForMoves(input);
+  planner::RelieveStore(model, model.GetStoreIndex(store), max_fill);
+  return model.BuildChange();
+}
+
 std::set<ServerId> ListServersWithFailedShares(const PlacementInput& input) {
   const auto model = planner::ClusterModel::BuildForMoves(input);
   std::set<ServerId> servers;

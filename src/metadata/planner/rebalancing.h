@@ -40,6 +40,8 @@ bool KeepsFailedShare(const ClusterModel& model, const Server& server);
 
 // Moves slots off devices that are filling or persistently hot.
 void RelieveStores(ClusterModel& model);
+// See PlanRelief.
+void RelieveStore(ClusterModel& model, StoreIndex store, double max_fill);
 
 // Moves positions that share a rack with a neighbor.
 void RepairRacks(ClusterModel& model);

@@ -104,23 +104,27 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
   }
 }
 
-// The copies to a blocked target or a device beyond kMaxEvacuationFill may never finish, so it
-// moves one position to any server that stays within that limit, whatever its rack. It invalidates
+// Moves one position to any server that stays within `max_fill`, whatever its rack. It invalidates
 // references into `model`.
-void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_count) {
+void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, double max_fill,
+                           int& search_count) {
   std::vector<Position> positions = model.servers[model.stores[index].server].positions;
   std::erase_if(positions, [&](Position position) {
-    return !ShouldShed(model, model.stores[index], ListSlotsOnStore(model, position, index));
+    return std::ranges::none_of(ListSlotsOnStore(model, position, index),
+                                [&](DiskSlot slot) { return model.GetBytes(slot) > 0; });
   });
   const auto ends_search = [&](Position position) {
     const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
     return ++search_count > kMaxServerSearchesPerStep ||
-           MoveToSibling(model, slots[0], kRequired) ||
+           MoveToSibling(
+               model,
+               std::ranges::max(slots, {}, [&](DiskSlot slot) { return model.GetBytes(slot); }),
+               kRequired) ||
            MoveToBestServer(model, position, slots, kRequired, [&](ServerIndex target) {
              return RelievesServer(model, position, slots, target);
            });
   };
-  model.SetMaxFill(kMaxEvacuationFill);
+  model.SetMaxFill(max_fill);
   if (std::ranges::none_of(positions, ends_search)) {
     std::erase_if(positions, [&](Position position) {
       return model.rings[position.ring].copy_count > kMinCopyCount;
@@ -132,6 +136,11 @@ void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_co
 
 }  // namespace
 
+void RelieveStore(ClusterModel& model, StoreIndex store, double max_fill) {
+  int search_count = 0;
+  ShedFromOverfullStore(model, store, max_fill, search_count);
+}
+
 void RelieveStores(ClusterModel& model) {
   int search_count = 0;
   int overfull_search_count = 0;
@@ -139,17 +148,18 @@ void RelieveStores(ClusterModel& model) {
     const Store& store = model.stores[index];
     // While a copy is under way, the reported figures do not show its effect yet.
     if (!store.is_up || store.is_leaving || store.copy_count > 0 ||
-        !(IsFilling(store) || model.IsHot(store.utilization))) {
+        !(IsFilling(store) || store.is_blocked_target || model.IsHot(store.utilization))) {
       continue;
     }
     ShedToSiblings(model, index);
     if (store.copy_count == 0 && !model.servers[store.server].is_busy) {
       ShedToOtherServers(model, index, search_count);
     }
+    // The copies to a blocked target or a device beyond kMaxEvacuationFill may never finish.
     if (store.copy_count == 0 &&
         (store.is_blocked_target || IsFilling(store, kMaxEvacuationFill)) &&
         overfull_search_count < kMaxServerSearchesPerStep) {
-      ShedFromOverfullStore(model, index, overfull_search_count);
+      ShedFromOverfullStore(model, index, kMaxEvacuationFill, overfull_search_count);
     }
   }
 }

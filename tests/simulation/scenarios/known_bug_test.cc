@@ -133,43 +133,5 @@ TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*result, absl::OkStatus()), "another gateway took over");
 }
 
-class CapacityBugTest : public Scenario {
- protected:
-  static constexpr int kSlotCount = 256;
-
-  CapacityBugTest()
-      : Scenario({.storage_count = 9,
-                  .drive_size = 24 * kMiB,
-                  .rack_count = 3,
-                  .cluster = {.timing = {.expulsion_timeout = 3s}}},
-                 kSlotCount) {}
-
-  pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status").value().status(); }
-
-  // Writes `length` bytes at the start of the first stripe that has no data.
-  Status WriteNextStripe(uint64_t length) {
-    const uint64_t offset = std::exchange(end_offset_, end_offset_ + kStripeSize);
-    return cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset, length});
-  }
-
-  uint64_t end_offset_ = kDiskSize;
-};
-
-TEST_F(CapacityBugTest, KnownBugTwoExpulsionsLowerTheUsableCapacity) {
-  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
-  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
-  // Above 7/8, the seven remaining devices are more than 90% full on average, in any placement.
-  const uint64_t usable_bytes = GetClusterStatus().usable_bytes();
-  while (end_offset_ < usable_bytes * 90 / 100) ASSERT_OK(WriteNextStripe(kStripeSize));
-  ASSERT_OK(cluster_.WaitUntilHealthy());
-  GetStorage(1).Kill();
-  GetStorage(4).Kill();
-  simulation_.RunFor(25s);
-  Status status;
-  for (int count = 0; count < kSlotCount; ++count) status.Update(WriteNextStripe(kBlockSize));
-  ASSERT_LT(GetClusterStatus().data_bytes(), usable_bytes * 95 / 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
-}
-
 }  // namespace
 }  // namespace petal

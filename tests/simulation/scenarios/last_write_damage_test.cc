@@ -489,11 +489,11 @@ TEST_F(RackOutageTest, NewDataLeavesSpaceForOverwrites) {
   EXPECT_FALSE(HasReached("storage.out_of_space"));
 }
 
-TEST_F(RackOutageTest, KnownBugRackOutageLowersTheUsableCapacity) {
+TEST_F(RackOutageTest, NewDataFitsUpToTheLoweredUsableCapacity) {
   ASSERT_NO_FATAL_FAILURE(StopRackAtFill(80));
-  ASSERT_OK(FillDisk(81));
-  const Status status = FillDisk(90);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+  const uint64_t lowered_bytes = cluster_.CallAdmin("get_status").value().status().usable_bytes();
+  EXPECT_GT(lowered_bytes, usable_bytes_ * 81 / 100);
+  while ((write_count_ + 2) * kWriteLength < lowered_bytes) ASSERT_OK(WriteStripe(write_count_++));
 }
 
 class UnevenSegmentTest : public FullSpareTest {

@@ -65,7 +65,7 @@ TEST(UsableCapacityTest, FirstExpelledServerTakesOnlyTheReserve) {
   const UsableCapacity capacity = expel(1);
   EXPECT_DOUBLE_EQ(capacity.usable_bytes, 360);
   EXPECT_DOUBLE_EQ(capacity.loss_tolerant_bytes, 270);
-  EXPECT_DOUBLE_EQ(expel(2).usable_bytes, 270);
+  EXPECT_DOUBLE_EQ(expel(2).usable_bytes, 285);
 }
 
 TEST(DivideBudgetTest, AdmitsAtMostTheBudgetAndLetsEveryDeviceGrowUntilItIsNearlyUsed) {

@@ -5,6 +5,7 @@
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/disk_commands.h"
+#include "metadata/leader/capacity/slot_count_policy.h"
 #include "metadata/leader/membership/replica_admission.h"
 
 namespace petal {
@@ -20,8 +21,10 @@ StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
   const uint32_t copy_count =
       request.copy_count() != 0 ? request.copy_count() : context.node.cluster.default_copy_count;
   PETAL_RETURN_IF_ERROR(ValidateCopyCount(context.state, copy_count, ChooseSlotCount(request)));
-  if (request.ring_of().empty())
-    return PlaceDisk(context.placement, disk, ChooseSlotCount(request), copy_count);
+  if (request.ring_of().empty()) {
+    const uint32_t slot_count = ChooseSlotCountForCluster(context.state, request, copy_count);
+    return PlaceDisk(context.placement, disk, slot_count, copy_count);
+  }
   PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));
   const PlacementDisk& placed = context.placement.disks.at(model->record.id());
   DiskPlacement ring = {

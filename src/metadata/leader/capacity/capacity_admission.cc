@@ -40,11 +40,7 @@ Status AdmitStoreDrain(LeaderContext& context, const StoreMonitor& monitor,
   PETAL_RETURN_IF_ERROR(monitor.CheckKnowsAllStores());
   const RemainingDevices remaining = FindRemainingDevices(context, monitor, stores);
   for (const auto& [id, disk] : context.state.disks) {
-    if (remaining.servers.size() >= disk.GetCopyCount()) continue;
-    if (disk.GetCopyCount() == kMinCopyCount) {
-      return absl::FailedPreconditionError(fmt::format(
-          "without {}, too few servers are left for two copies; add a {} first", subject, kind));
-    }
+    if (disk.GetCopyCount() == kMinCopyCount || remaining.servers.size() >= kMaxCopyCount) continue;
     return absl::FailedPreconditionError(
         fmt::format("without {0}, too few servers are left for the three copies of disk \"{1}\"; "
                     "add a {2} first, or run `petal disk set {1} --copies 2`",
@@ -73,6 +69,11 @@ Status AdmitDeviceDrain(LeaderContext& context, const StoreMonitor& monitor,
                         const pb::StoreRecord& device) {
   const std::string subject =
       fmt::format("device {} of {}", device.label(), context.state.GetServerOf(device.id()).name());
+  if (!context.state.disks.empty() &&
+      FindRemainingDevices(context, monitor, {device.id()}).servers.size() < kMinCopyCount) {
+    return absl::FailedPreconditionError(fmt::format(
+        "without {}, too few servers are left for two copies; add a device first", subject));
+  }
   return AdmitStoreDrain(context, monitor, {device.id()}, subject, "device");
 }
 

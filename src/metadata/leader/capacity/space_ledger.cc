@@ -17,6 +17,7 @@ constexpr Duration kQuotaLifetimePerStore = 100us;
 constexpr double kMaxChangedFraction = 0.001;
 // A reservation ends after this time unless a config names its store.
 constexpr Duration kActivationTimeout = 1s;
+constexpr Duration kTransferLifetime = 10s;
 // A third server lowers the usable capacity until all of its devices have registered.
 constexpr Duration kCapacityDecreaseDelay = 3s;
 // The last report of a store that is down counts for this long.
@@ -27,6 +28,13 @@ constexpr double kMaxReplacementFill = 0.03;
 // The spares of several servers can reserve all free space, which they use only as the guests
 // overwrite their data. New data may then still take this fraction of a device.
 constexpr double kOutageGrowthFill = 0.02;
+
+// From this fraction of the usable capacity on, a move may find no target below kMaxWriteFill.
+constexpr double kMinExtendedFraction = 0.8;
+// While a store is down, the amount of data is an estimate, which may be this much too low.
+constexpr double kEstimateError = 0.005;
+// Bounds the quota that a store gets beyond a demand.
+constexpr double kMaxSurplusFill = 0.10;
 
 // Returns whether more capacity is down than that of the largest server.
 bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& placement) {
@@ -263,11 +271,13 @@ void SpaceLedger::UpdateQuota() {
     ForgetDiskUsages(entry.second);
     return true;
   });
+  std::erase_if(transfers_, [&](const auto& entry) { return entry.second.expiry_time < now; });
   std::vector<DeviceFill> devices;
   absl::flat_hash_set<ServerId> up_servers;
   double present_bytes = 1;
   double up_bytes = 0;
   double down_bytes = 0;
+  double withheld_total_bytes = 0;
   bool is_complete = true;
   for (const auto& [id, store] : placement_.stores) {
     Account& account = accounts_[id];
@@ -275,6 +285,10 @@ void SpaceLedger::UpdateQuota() {
     if (!store.IsEvacuated()) present_bytes += static_cast<double>(store.capacity_bytes);
     if (!store.is_leaving && account.report_time) {
       if (store.is_up) {
+        const auto transfer = transfers_.find(id);
+        const double withheld_bytes =
+            transfer == transfers_.end() ? 0 : transfer->second.withheld_limit_bytes;
+        withheld_total_bytes += std::max(0.0, withheld_bytes - account.data_bytes);
         devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
         up_bytes += account.data_bytes;
         up_servers.insert(store.server);
@@ -285,13 +299,31 @@ void SpaceLedger::UpdateQuota() {
     is_complete = is_complete && state_.stores.at(id).segments.empty();
   }
   UpdateTotals(up_bytes + down_bytes, is_complete);
+  has_all_reports_ = is_complete;
   is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
   quota_ =
       totals_.capacity.has_server_reserve
-          ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
+          ? DivideBudget(devices, usable_bytes,
+                         totals_.data_bytes - up_bytes + withheld_total_bytes,
                          usable_bytes / present_bytes)
           : GetQuotaWithoutReserve(devices, up_servers.size(), totals_.capacity.one_copy_bytes);
+  if (is_outage_beyond_reserve_) LimitCapacityToReservations();
+}
+
+void SpaceLedger::LimitCapacityToReservations() {
+  double up_capacity_bytes = 0;
+  std::optional<double> free_fill;
+  for (const auto& [id, store] : placement_.stores) {
+    if (!store.is_up || store.is_leaving) continue;
+    up_capacity_bytes += GetCapacityBytes(id);
+    if (GetAccount(id).reservations.empty()) continue;
+    const double free_bytes = std::max(0.0, GetUnreservedBytes(id) - GetAccount(id).data_bytes);
+    free_fill = std::min(free_fill.value_or(1), free_bytes / GetCapacityBytes(id));
+  }
+  if (!free_fill) return;
+  totals_.capacity.usable_bytes =
+      std::min(totals_.capacity.usable_bytes, totals_.data_bytes + *free_fill * up_capacity_bytes);
 }
 
 const SpaceLedger::Totals& SpaceLedger::GetTotals() {
@@ -299,8 +331,7 @@ const SpaceLedger::Totals& SpaceLedger::GetTotals() {
   return totals_;
 }
 
-uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
-  UpdateQuota();
+double SpaceLedger::GetUnreservedBytes(StoreId store) const {
   const Account& account = GetAccount(store);
   const double capacity_bytes = GetCapacityBytes(store);
   double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - account.reserved_bytes;
@@ -309,8 +340,79 @@ uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
         std::clamp(account.data_bytes_before_outage + kOutageGrowthFill * capacity_bytes,
                    unreserved_bytes, unreserved_bytes + account.spare_bytes);
   }
-  const double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
-  return static_cast<uint64_t>(std::max(0.0, std::min(unreserved_bytes, quota_bytes)));
+  return unreserved_bytes;
+}
+
+pb::WriteLimits::Store SpaceLedger::GetWriteLimit(StoreId store) {
+  UpdateQuota();
+  const Account& account = GetAccount(store);
+  const double capacity_bytes = GetCapacityBytes(store);
+  pb::WriteLimits::Store limit;
+  limit.set_id(store);
+  double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
+  if (const auto transfer = transfers_.find(store); transfer != transfers_.end()) {
+    const double granted_bytes = transfer->second.granted_limit_bytes;
+    quota_bytes = std::max(quota_bytes, granted_bytes);
+    limit.set_has_extended_fill(GetMaxWriteFill() > kMaxWriteFill &&
+                                granted_bytes + account.used_bytes - account.data_bytes >
+                                    kMaxWriteFill * capacity_bytes);
+  }
+  limit.set_limit_bytes(
+      static_cast<uint64_t>(std::max(0.0, std::min(GetUnreservedBytes(store), quota_bytes))));
+  return limit;
+}
+
+double SpaceLedger::GetMaxWriteFill() const {
+  const bool is_nearly_full =
+      totals_.data_bytes >= kMinExtendedFraction * totals_.capacity.usable_bytes;
+  return is_nearly_full ? kMaxExtendedWriteFill : kMaxWriteFill;
+}
+
+bool SpaceLedger::FitsUsableCapacity(const Demands& demands) {
+  double total_bytes = GetTotals().data_bytes;
+  for (const auto& [store, byte_count] : demands) total_bytes += byte_count;
+  return total_bytes <= totals_.capacity.usable_bytes * (has_all_reports_ ? 1 : 1 - kEstimateError);
+}
+
+bool SpaceLedger::FitsWriteLimits(const Demands& demands) {
+  return std::ranges::all_of(demands, [&](const auto& demand) {
+    const pb::WriteLimits::Store limit = GetWriteLimit(demand.first);
+    const Account& account = GetAccount(demand.first);
+    const double max_fill = limit.has_extended_fill() ? kMaxExtendedWriteFill : kMaxWriteFill;
+    return account.data_bytes + demand.second <= static_cast<double>(limit.limit_bytes()) &&
+           account.used_bytes + demand.second <= max_fill * GetCapacityBytes(demand.first);
+  });
+}
+
+double SpaceLedger::GetDeviceFreeBytes(StoreId store) const {
+  const Account& account = GetAccount(store);
+  return std::min(GetMaxWriteFill() * GetCapacityBytes(store) - account.used_bytes,
+                  GetUnreservedBytes(store) - account.data_bytes);
+}
+
+void SpaceLedger::WithholdQuota(const Demands& demands) {
+  double free_bytes = totals_.capacity.usable_bytes - totals_.data_bytes;
+  for (const auto& [store, byte_count] : demands) {
+    free_bytes -= byte_count;
+    transfers_[store].expiry_time = loop_.GetTime() + kTransferLifetime;
+  }
+  // The surplus saves the next writes a request each.
+  const double surplus_bytes =
+      std::max(0.0, free_bytes) / 2 / static_cast<double>(transfers_.size());
+  for (auto& [store, transfer] : transfers_) {
+    const auto demand = demands.find(store);
+    transfer.withheld_limit_bytes =
+        GetAccount(store).data_bytes + (demand == demands.end() ? 0 : demand->second) +
+        std::min(surplus_bytes, kMaxSurplusFill * GetCapacityBytes(store));
+    transfer.granted_limit_bytes =
+        std::min(transfer.granted_limit_bytes, transfer.withheld_limit_bytes);
+  }
+  quota_expiry_ = {};
+}
+
+void SpaceLedger::GrantQuota() {
+  for (auto& [store, transfer] : transfers_)
+    transfer.granted_limit_bytes = transfer.withheld_limit_bytes;
 }
 
 }  // namespace petal

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,9 @@ class SpaceLedger {
     double data_bytes = 0;
     double mean_copy_count = kMinCopyCount;
   };
+
+  // The new bytes that a write needs on each of its stores.
+  using Demands = std::map<StoreId, double>;
 
   SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInput& placement);
 
@@ -53,9 +57,21 @@ class SpaceLedger {
   }
 
   const Totals& GetTotals();
-  // Returns the bytes that `store` may hold, without its extra replicas, before it refuses new
-  // data.
-  uint64_t GetWriteLimit(StoreId store);
+  pb::WriteLimits::Store GetWriteLimit(StoreId store);
+
+  bool FitsUsableCapacity(const Demands& demands);
+  bool FitsWriteLimits(const Demands& demands);
+  // Returns the new data that `store` could take with any quota.
+  double GetDeviceFreeBytes(StoreId store) const;
+  // Returns the fill up to which a device like `store` could take `byte_count` new bytes.
+  double GetMaxFillBefore(StoreId store, double byte_count) const {
+    return GetMaxWriteFill() - byte_count / GetCapacityBytes(store);
+  }
+  // Lowers the limits of the other stores by `demands`, and by a part of the remaining space.
+  void WithholdQuota(const Demands& demands);
+  // Adds the withheld quota to the limits of its stores for a few seconds. Call it once the others
+  // have applied theirs.
+  void GrantQuota();
 
  private:
   struct DiskUsage {
@@ -74,6 +90,12 @@ class SpaceLedger {
     double bytes = 0;
     bool is_replacement = false;
     Time time;
+  };
+  // A store's limit beyond its share, without its extra replicas.
+  struct Transfer {
+    double withheld_limit_bytes = 0;
+    double granted_limit_bytes = 0;
+    Time expiry_time;
   };
   struct Account {
     void AddReservation(const Reservation& reservation, double sign);
@@ -103,6 +125,11 @@ class SpaceLedger {
   // `reported_bytes` is a lower bound of the data, and is exact if `is_complete`.
   void UpdateTotals(double reported_bytes, bool is_complete);
   void UpdateQuota();
+  // The limit of the store's data, without its extra replicas, that keeps their reservations.
+  double GetUnreservedBytes(StoreId store) const;
+  double GetMaxWriteFill() const;
+  // Lowers the usable capacity to what the reservations of an outage beyond the reserve leave.
+  void LimitCapacityToReservations();
 
   EventLoop& loop_;
   const GlobalState& state_;
@@ -113,7 +140,9 @@ class SpaceLedger {
   UsableCapacity capacity_;
   Totals totals_;
   FillQuota quota_;
+  std::map<StoreId, Transfer> transfers_;
   bool is_outage_beyond_reserve_ = false;
+  bool has_all_reports_ = false;
   Time quota_expiry_;
   // The sum of the changes of data_bytes that were reported since quota_ was computed.
   double changed_bytes_ = 0;

@@ -215,11 +215,27 @@ Task<> MembershipManager::RunPlanner() {
     planning_time_ = context_.GetTime() + kIdlePlanningInterval;
     co_return;
   }
+  const char* const event = is_evacuation ? "data is moving off draining or failed devices"
+                                          : "data is moving to balance the devices";
+  co_await CommitPlacementChange(change, event);
+}
+
+Task<bool> MembershipManager::RelieveStore(StoreId store, double max_fill) {
+  const Semaphore::Permit lock = co_await placement_lock_.Acquire();
+  if (!monitor_.CheckKnowsAllStores().ok() || !context_.state.stores.contains(store))
+    co_return true;
+  UpdatePlacementInput();
+  if (context_.placement.active_copy_counts.contains(store)) co_return true;
+  if (!held_servers_.empty()) co_return false;
+  const PlacementChange change = PlanRelief(context_.placement, store, max_fill);
+  if (change.slot_moves.empty()) co_return false;
+  co_await CommitPlacementChange(change, "data is moving off full devices, for which writes wait");
+  co_return true;
+}
+
+Task<> MembershipManager::CommitPlacementChange(const PlacementChange& change, const char* event) {
   MarkCovered("metadata.move_slots");
-  if (!change.slot_moves.empty()) {
-    context_.log.AddRecurringEvent(is_evacuation ? "data is moving off draining or failed devices"
-                                                 : "data is moving to balance the devices");
-  }
+  if (!change.slot_moves.empty()) context_.log.AddRecurringEvent(event);
   is_balanced_ = false;
   pb::Command command;
   *command.mutable_placement() = EncodePlacementChange(change);

@@ -27,6 +27,10 @@ class MembershipManager {
   // Held from planning a change of disks or rings until it is committed.
   Semaphore& GetPlacementLock() { return placement_lock_; }
 
+  // Starts a move off `store` as by PlanRelief, unless a copy is under way there. Returns whether
+  // one of the two holds.
+  Task<bool> RelieveStore(StoreId store, double max_fill);
+
   Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
   // It is expelled, and can complete no write.
   bool IsFenced(const StoreState& store) const { return fence_.IsFenced(store); }
@@ -36,6 +40,7 @@ class MembershipManager {
   Task<> UpdateExpulsions();
   Task<> RestoreLabels();
   Task<> RunPlanner();
+  Task<> CommitPlacementChange(const PlacementChange& change, const char* event);
   Task<> RecordFailureHistories();
   Task<> RecordCounters();
   void UpdateDiskSizes();
