@@ -13,10 +13,6 @@ constexpr uint64_t kMinFlushedLeafCount = 4;
 constexpr uint64_t kMaxFlushedLeafCount = 128;
 constexpr uint64_t kMaxExaminedLeafCount = 2048;
 
-uint64_t EstimateUnpagedSize(const StoreState& state) {
-  return state.EstimateLoggedMemorySize() - state.GetLeafTotals().delta_size * 9 / 8;
-}
-
 }  // namespace
 
 bool IndexFlusher::Step::IsFinished() const {
@@ -36,15 +32,14 @@ void IndexFlusher::SetMemoryLimit(uint64_t limit_bytes) {
 
 void IndexFlusher::HandleRecord() {
   if (!limit_bytes_.has_value()) return;
-  const uint64_t other_size = state_.EstimateMemorySize() + space_.EstimateMemorySize() -
-                              state_.GetLeafTotals().delta_size * 9 / 8;
+  const uint64_t other_size = state_.EstimateMemorySize() + space_.EstimateMemorySize();
   pager_.GetCache().SetLimit(*limit_bytes_ - std::min(other_size, *limit_bytes_ / 8 * 7));
-  if (EstimateUnpagedSize(state_) <= GetLoggedLimit() || timer_.IsPending()) return;
+  if (state_.EstimateLoggedMemorySize() <= GetLoggedLimit() || timer_.IsPending()) return;
   timer_.Start(std::max(kFlushInterval, resume_time_ - loop_.GetTime()), [this] { RunStep(); });
 }
 
 void IndexFlusher::RunStep() {
-  const uint64_t logged_size = EstimateUnpagedSize(state_);
+  const uint64_t logged_size = state_.EstimateLoggedMemorySize();
   Step step = {.due_size = 2 * (logged_size - std::min(logged_size, logged_size_after_step_))};
   const StoreState::ReplicaMap& replicas = state_.GetReplicas();
   for (; !step.IsFinished() && !space_.IsAtPendingLimit() &&
@@ -65,14 +60,14 @@ void IndexFlusher::RunStep() {
     if (!FlushNextLeaf(*replica->second, step)) next_block_.reset();
     has_sweep_flushed_ |= step.flushed_count > 0;
   }
-  logged_size_after_step_ = EstimateUnpagedSize(state_);
+  logged_size_after_step_ = state_.EstimateLoggedMemorySize();
   HandleRecord();
 }
 
 bool IndexFlusher::FlushNextLeaf(const Replica& replica, Step& step) {
   const LeafDirectory::Totals& totals = state_.GetLeafTotals();
   // Unpaged records go first, because each new leaf takes a whole block of them.
-  if (*next_block_ < replica.leaves.GetEndBlock() && totals.stored_leaf_count > 0 &&
+  if (*next_block_ < replica.leaves.GetEndBlock() && totals.delta_size > GetLoggedLimit() / 2 &&
       replica.leaves.GetTotals().delta_size > 0) {
     const LeafEntry entry = replica.leaves.FindLeaf(*next_block_);
     next_block_ = entry.blocks.end;

@@ -26,7 +26,7 @@ std::optional<BlockRange> LeafWriter::FindSettledBlocks(SegmentId segment,
   for (const PendingMutation& pending : state_.GetReplica(segment).leaves.GetPendingMutations()) {
     if (!AreOverlapping(pending.mutation.blocks, entry.blocks)) continue;
     delta_size += pending.records.size() * sizeof(IndexEntry);
-    if (pending.mutation.type != RecordType::kWrite || delta_size > max_leaf_size_ * 9 / 8 ||
+    if (pending.mutation.type != RecordType::kWrite || delta_size > max_leaf_size_ ||
         entry.leaf->header.summary.HasFlag(LeafSummary::kDamageFlag)) {
       return std::nullopt;
     }
@@ -81,8 +81,7 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
 
 bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
   const BlockIndex& index = leaf.cached->index;
-  return leaf.GetDelta().size() + patches_.size() > max_leaf_size_ * 9 / 8 ||
-         index.GetEncodedSize() == 0 ||
+  return leaf.GetDelta().size() + patches_.size() > max_leaf_size_ || index.GetEncodedSize() == 0 ||
          index.GetDataBlockCount() < leaf.header.stored_data_block_count / 2;
 }
 

@@ -54,8 +54,10 @@ class LeafWriter {
     BlockIndex index;
   };
 
-  // Every leaf keeps its encoded records in memory, as its delta.
-  static bool NeedsBlock(size_t) { return false; }
+  // Other leaves have their records in the delta.
+  bool NeedsBlock(size_t leaf_size) const {
+    return leaf_size > max_leaf_size_ / 32 && leaf_size <= max_leaf_size_;
+  }
   bool ShouldRewrite(const Leaf& leaf) const;
   // Returns false, and does nothing, if that would move over `max_delta_size` bytes to deltas.
   bool TryRewrite(SegmentId segment, const LeafEntry& entry, size_t max_delta_size);
