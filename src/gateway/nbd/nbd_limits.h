@@ -23,16 +23,16 @@ struct NbdLimits {
 
   // Disk operations in flight. A connection exceeds its reservation only within both maximums.
   size_t reserved_operations_per_connection = 32;
-  size_t max_operations_per_connection = 256;
-  size_t max_operations_per_disk = 256;
+  size_t max_operations_per_connection = 512;
+  size_t max_operations_per_disk = 512;
 
   // Buffers and unsent replies that a connection may hold whatever the others hold. Longer reads
   // are split into operations of this size, and longer writes are large writes. A power of two.
   size_t reserved_bytes_per_connection = 2 * kMiB;
   // A connection exceeds its reservation only within all of these.
-  size_t max_bytes_per_connection = 8 * kMiB;
-  size_t max_bytes_per_disk = 16 * kMiB;
-  size_t max_total_bytes = 24 * kMiB;
+  size_t max_bytes_per_connection = 16 * kMiB;
+  size_t max_bytes_per_disk = 32 * kMiB;
+  size_t max_total_bytes = 48 * kMiB;
 
   // While its disks execute this many operations, or max_total_bytes, a server is saturated. All
   // connections of a disk then share one reservation for them, which shrinks in proportion if more

@@ -85,7 +85,7 @@ struct NbdResources {
   size_t busy_disk_count = 0;
   LargeWriteQueue large_writes;
   ClientMemory client_memory{loop, limits};
-  BufferPool buffers{16 * kMiB};
+  BufferPool buffers{32 * kMiB};
   ObjectPool<NbdRequest> requests;
   ObjectPool<NbdOperation> operations;
 };

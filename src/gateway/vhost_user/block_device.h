@@ -39,8 +39,8 @@ class BlockDevice {
 
   // At either limit, further requests stay in their rings.
   struct Limits {
-    size_t max_request_count = 256;
-    size_t max_buffer_bytes = 16 * kMiB;
+    size_t max_request_count = 512;
+    size_t max_buffer_bytes = 32 * kMiB;
   };
 
   BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemory& memory, BufferPool& buffers,

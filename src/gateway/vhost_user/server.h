@@ -66,7 +66,7 @@ class Server {
   void RemoveFinishedConnections();
 
   UringLoop& loop_;
-  BufferPool buffers_{16 * kMiB};
+  BufferPool buffers_{32 * kMiB};
   // Both are keyed by the disk's name.
   std::multimap<std::string, std::unique_ptr<Connection>> connections_;
   std::map<std::string, Refusal> refusals_;
