@@ -17,8 +17,8 @@ namespace {
 constexpr uint64_t kSectorSize = 512;
 constexpr uint64_t kMaxDiskSize = 256 * kTiB;
 constexpr uint64_t kMaxSegmentSize = 8 * kTiB;
-// A larger disk gets more slots, so that a segment fits well on a device.
-constexpr uint64_t kTargetSegmentSize = 256 * kGiB;
+// A larger disk gets more slots, so that a busy device copies one in half an hour.
+constexpr uint64_t kTargetSegmentSize = 64 * kGiB;
 constexpr size_t kMaxDiskCount = 32768;
 // Keeps a complete map update within one frame.
 constexpr uint64_t kMaxTotalSlotCount = 1 << 20;

@@ -57,6 +57,16 @@ TEST_F(UnstableServerTest, ServerThatKeepsFailingIsReplacedAfterTheEvacuationDel
   ASSERT_OK(ReadDisk());
 }
 
+// Its spare becomes the new home, and covers it until then.
+TEST_F(UnstableServerTest, ServerThatKeepsFailingIsExpelledUntilItIsStable) {
+  CrashRepeatedly(160);
+  EXPECT_TRUE(HasReached("metadata.expel"));
+  EXPECT_FALSE(HasReached("metadata.readmit"));
+  EXPECT_EQ(CountReplicas("current"), 2U);
+  ASSERT_OK(cluster_.WaitUntilHealthy(30s));
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(UnstableServerTest, SlowDeviceIsReplacedAfterTheEvacuationDelay) {
   ClosedLoop load(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
   simulation_.RunFor(200ms);

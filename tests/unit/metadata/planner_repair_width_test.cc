@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/commands/disk_commands.h"
 #include "unit/metadata/planner_cluster.h"
 
 namespace petal {
@@ -53,6 +54,14 @@ TEST_F(RepairWidthTest, EmptierDeviceGetsLittleMoreThanItsSiblings) {
   const std::map<StoreId, int> slot_counts = PlanRepair();
   EXPECT_GE(slot_counts.size(), 14U * 12);
   for (const auto& [store, count] : slot_counts) ASSERT_LE(count, 3);
+}
+
+TEST(SlotCountTest, SegmentHasAtMost64GiBByDefault) {
+  pb::AdminRequest::CreateDisk request;
+  request.set_size_bytes(2 * kTiB);
+  EXPECT_EQ(ChooseSlotCount(request), 32U);
+  request.set_size_bytes(8 * kTiB);
+  EXPECT_EQ(ChooseSlotCount(request), 128U);
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ constexpr Duration kCounterInterval = 5s;
 constexpr size_t kMassFailureCount = 3;
 // Their expulsion is held for this long, or while the other servers lack the space for their data.
 constexpr Duration kMaxHoldTime = 1h;
+// A store that keeps failing before it rejoins is expelled no sooner than this.
+constexpr Duration kMinUnstableTime = 10min;
 // The disks' sizes count as changing for this long after their sum has changed.
 constexpr Duration kSizeSettlingTime = 1h;
 
@@ -107,14 +109,17 @@ Task<> MembershipManager::UpdateExpulsions() {
   for (const auto& [id, store] : state.stores) {
     const ServerId server = store.record.server();
     if (monitor_.IsUp(id)) up_servers.insert(server);
+    // Each outage of a store that keeps failing is too short by itself.
+    const bool is_long_unstable = monitor_.GetExclusions(id).GetUnplannedAbsence(
+                                      context_.GetTime()) > std::max(timeout, kMinUnstableTime);
     if (store.record.is_expelled()) {
-      if (monitor_.GetFacts(id).MayJoin() && !store.record.is_replaced())
+      if (monitor_.GetFacts(id).MayJoin() && !is_long_unstable && !store.record.is_replaced())
         returned[server].push_back(id);
     } else if (const Exclusion* absence = monitor_.GetExclusions(id).FindAbsence()) {
       if (state.servers.at(server).maintenance_epoch() != 0) continue;
       if (monitor_.IsDown(id)) down_servers.insert(server);
       const Duration absence_time = context_.GetTime() - absence->start_time;
-      if (absence_time > timeout) overdue[server].push_back(id);
+      if (absence_time > timeout || is_long_unstable) overdue[server].push_back(id);
       if (absence_time - kMaxHoldTime > timeout) long_held_servers.insert(server);
     } else if (monitor_.IsUp(id) && !context_.placement.stores.at(id).is_leaving) {
       up_capacity_bytes += static_cast<double>(store.record.capacity_bytes());
