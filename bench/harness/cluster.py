@@ -63,6 +63,14 @@ class LocalCluster:
     def start_node(self, node: str) -> None:
         self.run_cluster_command("start-node", node)
 
+    def set_index_memory(self, size: str) -> None:
+        """Restarts the cluster with `index_memory` set on every storage server."""
+        self.run_cluster_command("down")
+        for node in self.list_nodes("storage"):
+            path = self.directory / node / "node.toml"
+            path.write_text(f'index_memory = "{size}"\n' + path.read_text())
+        self.run_cluster_command("up")
+
     def get_cpu_seconds(self, role: str) -> float:
         """Returns the CPU time of all nodes of `role`, which must all be running."""
         return sum(host.get_cpu_seconds(self.get_pid(node)) for node in self.list_nodes(role))

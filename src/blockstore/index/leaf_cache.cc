@@ -87,7 +87,7 @@ void LeafCache::RemoveExpiredPins() {
 void LeafCache::EvictLeaves() {
   RemoveExpiredPins();
   // A lower limit can take many thousand evictions.
-  constexpr size_t kMaxStepCount = 4096;
+  constexpr size_t kMaxStepCount = 512;
   const bool visits_all_leaves = 2 * leaves_.size() <= kMaxStepCount;
   for (size_t count = std::min(2 * leaves_.size(), kMaxStepCount);
        count > 0 && size_ > limit_bytes_; --count) {

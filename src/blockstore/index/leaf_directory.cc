@@ -47,6 +47,7 @@ PendingMutation PendingMutation::Clip(BlockRange blocks) const {
 void LeafDirectory::Totals::Add(const Totals& other, int sign) {
   leaf_count += sign * other.leaf_count;
   stored_leaf_count += sign * other.stored_leaf_count;
+  damaged_leaf_count += sign * other.damaged_leaf_count;
   delta_size += sign * other.delta_size;
   data_block_count += sign * other.data_block_count;
   pending_request_count += sign * other.pending_request_count;
@@ -59,8 +60,9 @@ uint64_t LeafDirectory::Totals::GetImageSize() const {
 }
 
 void LeafDirectory::CountLeaf(const Leaf& leaf, int sign) {
-  totals_.Add({1, leaf.header.address.IsStored() ? 1U : 0U, leaf.GetDelta().size(),
-               leaf.header.summary.data_block_count},
+  totals_.Add({1, leaf.header.address.IsStored() ? 1U : 0U,
+               leaf.header.summary.HasFlag(LeafSummary::kDamageFlag) ? 1U : 0U,
+               leaf.GetDelta().size(), leaf.header.summary.data_block_count},
               sign);
 }
 
@@ -102,7 +104,7 @@ void LeafDirectory::RemovePendingMutations(BlockRange blocks) {
 
 void LeafDirectory::ClearSummaries() {
   for (const auto& [first_block, leaf] : leaves_) leaf->header.summary = {};
-  totals_.data_block_count = 0;
+  totals_.data_block_count = totals_.damaged_leaf_count = 0;
 }
 
 void LeafDirectory::EncodeLeafPatch(uint64_t first_block, const LeafSummary& summary,

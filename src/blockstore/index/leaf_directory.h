@@ -73,6 +73,7 @@ class LeafDirectory {
   struct Totals {
     uint64_t leaf_count = 0;
     uint64_t stored_leaf_count = 0;
+    uint64_t damaged_leaf_count = 0;  // Those with LeafSummary::kDamageFlag.
     uint64_t delta_size = 0;
     uint64_t data_block_count = 0;
     // Of the pending mutations. The first omits the deletions of replicas.

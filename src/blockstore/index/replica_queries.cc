@@ -42,6 +42,8 @@ std::vector<BlockRange> ListDamagedBlocks(const Replica& replica) {
       if (record.entry.GetKind() == RecordKind::kDamaged) pending_blocks.push_back(record.block);
     }
   }
+  if (pending_blocks.empty() && replica.leaves.GetTotals().damaged_leaf_count == 0)
+    return ListDamagedBlocks(replica.index);
   std::ranges::sort(pending_blocks);
   replica.leaves.VisitLeaves({0, kSegmentBlockLimit}, [&](const LeafEntry& entry) {
     const auto pending = std::ranges::lower_bound(pending_blocks, entry.blocks.begin);

@@ -126,10 +126,9 @@ void FreeSpaceMap::Free(Location location) {
 }
 
 void FreeSpaceMap::MarkEmptyGroupsUnused() {
-  for (size_t index = FindState(0, GroupState::kEmpty); index < states_.size();
-       index = FindState(index, GroupState::kEmpty)) {
-    states_[index] = GroupState::kUnused;
-  }
+  // The unconditional store lets the compiler vectorize the loop.
+  for (GroupState& state : states_)
+    state = state == GroupState::kEmpty ? GroupState::kUnused : state;
 }
 
 Extent FreeSpaceMap::FindUnusedGroups(uint64_t begin, uint64_t max_count) const {

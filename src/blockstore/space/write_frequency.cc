@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/check.h"
+
 namespace petal::blockstore {
 namespace {
 
@@ -19,7 +21,12 @@ constexpr uint32_t kMinMedian = 16 * kBlockWeight;
 }  // namespace
 
 bool WriteFrequency::RecordWrite(SegmentId segment, uint64_t first_block, uint32_t block_count) {
-  if (counters_.empty()) counters_.resize(device_block_count_ / kBlocksPerCounter + 1);
+  if (counters_.empty()) {
+    const size_t count = device_block_count_ / kBlocksPerCounter + 1;
+    counter_memory_.reset(std::calloc(count, sizeof(uint16_t)));
+    PETAL_CHECK(counter_memory_ != nullptr);
+    counters_ = {static_cast<uint16_t*>(counter_memory_.get()), count};
+  }
   // absl::Hash differs between processes, and a simulator seed must replay exactly.
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   const uint64_t offset = (uint64_t{segment.disk} << 16 ^ segment.index) * kGoldenRatio >> 32;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <cstdlib>
+#include <memory>
+#include <span>
 
 #include "protocol/identifiers.h"
 
@@ -21,7 +23,10 @@ class WriteFrequency {
   void DecayCounters(uint32_t block_count);
 
   const uint64_t device_block_count_;
-  std::vector<uint16_t> counters_;  // A hash table without keys: a collision makes a range warmer.
+  // A hash table without keys: a collision makes a range warmer.
+  std::span<uint16_t> counters_;
+  // calloc defers the page faults of a large table to its use.
+  std::unique_ptr<void, void (*)(void*)> counter_memory_{nullptr, std::free};
   uint64_t decay_index_ = 0;
   uint64_t undecayed_block_count_ = 0;
   uint32_t median_ = 0;  // Of the counters of recent writes.

@@ -195,7 +195,8 @@ void Replica::SkipTo(Version version) {
       is_run_on_history && (!progress.gap || progress.gap->has_linear_history);
   progress.gap = GetGapAfterRun(progress);
   progress.gap->has_linear_history = has_linear_history;
-  const bool holds_only_run = !store_.GetBlocks().FindRecordBounds(id_).has_records;
+  const bool holds_only_run = store_.GetBlocks().GetUsedBytes(id_) == 0 &&
+                              !store_.GetBlocks().FindRecordBounds(id_).has_records;
   progress.gap->content = holds_only_run ? Gap::Content::kOnlyRun : Gap::Content::kUnknown;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
