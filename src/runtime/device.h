@@ -41,7 +41,8 @@ class Device {
     });
   }
 
-  // Whether WriteDurably is one request without a flush: the device has FUA, or no volatile cache.
+  // Whether a few parallel calls of WriteDurably cost less than writes and one Flush: the device
+  // has FUA or no volatile cache, or its flushes take little time.
   virtual bool HasNativeDurableWrite() const { return false; }
 
   // Whether even a small request takes time in proportion to its size.

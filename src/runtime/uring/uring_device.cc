@@ -33,9 +33,17 @@ constexpr size_t kMaxTransferBytes = 1 * kGiB;
 // A request on a hung device may block one of the kernel workers that the ring's devices share.
 constexpr unsigned kMaxSubmittedCount = 128;
 
+// Each RWF_DSYNC write to a device without FUA causes a flush. If consecutive flushes can be this
+// fast, further ones cost less than an fdatasync, which io_uring runs on a worker thread.
+constexpr Duration kFastFlushTime = 500us;
+constexpr int kMinFastFlushCount = 3;
+
 constexpr Duration kDiscardPollInterval = 500us;
 
 bool IsSpaceError(int error) { return error == ENOSPC || error == EDQUOT; }
+
+// What RWF_DSYNC does.
+enum class SyncSupport { kUnreliable, kAddsFlush, kFast };
 
 enum class DiscardMethod { kNone, kPunchHole, kBlockDevice };
 
@@ -52,13 +60,14 @@ int DiscardRange(int descriptor, DiscardMethod method, uint64_t offset, uint64_t
 class UringDevice final : public Device {
  public:
   UringDevice(UringLoop& loop, std::string path, FileDescriptor file, uint64_t size,
-              bool is_in_memory, bool has_native_durable_write, DiscardMethod discard_method)
-      : ring_(loop.GetRing()),
+              bool is_in_memory, SyncSupport sync_support, DiscardMethod discard_method)
+      : loop_(loop),
+        ring_(loop.GetRing()),
         path_(std::move(path)),
         file_(std::move(file)),
         size_(size),
         is_in_memory_(is_in_memory),
-        has_native_durable_write_(has_native_durable_write),
+        sync_support_(sync_support),
         discard_method_(discard_method),
         discard_timer_(loop) {
     ring_.AddKernelWorkers(kMaxSubmittedCount);
@@ -82,12 +91,16 @@ class UringDevice final : public Device {
   }
 
   void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+    if (sync_support_ == SyncSupport::kUnreliable) {
+      return Device::WriteDurably(offset, data, std::move(on_done));
+    }
     StartWrite(Type::kDurableWrite, offset, data, std::move(on_done));
   }
 
-  bool HasNativeDurableWrite() const override { return has_native_durable_write_; }
+  bool HasNativeDurableWrite() const override { return sync_support_ == SyncSupport::kFast; }
 
   void Flush(StatusCallback on_done) override {
+    if (sync_support_ == SyncSupport::kAddsFlush) on_done = MeasureFlush(std::move(on_done));
     StartRequest(Type::kFlush, 0, {}, std::move(on_done));
   }
 
@@ -117,6 +130,15 @@ class UringDevice final : public Device {
     StatusCallback on_done;
     Operation operation;
   };
+
+  StatusCallback MeasureFlush(StatusCallback on_done) {
+    const Time deadline = loop_.GetTime() + kFastFlushTime;
+    return [this, deadline, on_done = std::move(on_done)](const Status& status) mutable {
+      fast_flush_count_ = status.ok() && loop_.GetTime() < deadline ? fast_flush_count_ + 1 : 0;
+      if (fast_flush_count_ == kMinFastFlushCount) sync_support_ = SyncSupport::kFast;
+      on_done(status);
+    };
+  }
 
   void PollDiscard(StatusCallback on_done) {
     discard_timer_.Start(kDiscardPollInterval, [this, on_done = std::move(on_done)]() mutable {
@@ -213,12 +235,14 @@ class UringDevice final : public Device {
                         request.offset, path_, DescribeErrno(error))};
   }
 
+  EventLoop& loop_;
   Ring& ring_;
   std::string path_;
   FileDescriptor file_;
   uint64_t size_;
   bool is_in_memory_;
-  bool has_native_durable_write_;
+  SyncSupport sync_support_;
+  int fast_flush_count_ = 0;
   DiscardMethod discard_method_;
   std::future<int> discard_result_;
   Timer discard_timer_;
@@ -272,11 +296,18 @@ std::string ReadQueueAttribute(dev_t number, const char* name) {
   return line;
 }
 
-// Whether the block device `number` has FUA or no volatile cache. Only speed depends on the answer:
-// on any other device, the kernel follows an RWF_DSYNC write with a flush.
-bool DetectNativeDurableWrite(dev_t number) {
-  return ReadQueueAttribute(number, "fua") == "1" ||
-         ReadQueueAttribute(number, "write_cache") == "write through";
+SyncSupport DetectSyncSupport(const struct stat& attributes, const struct statfs& file_system) {
+  const bool is_regular = S_ISREG(attributes.st_mode);
+  if (is_regular && file_system.f_type == TMPFS_MAGIC) return SyncSupport::kFast;
+  // FUSE, for one, only passes the flag to its server, which may ignore it.
+  if (is_regular && file_system.f_type != EXT4_SUPER_MAGIC &&
+      file_system.f_type != XFS_SUPER_MAGIC) {
+    return SyncSupport::kUnreliable;
+  }
+  const dev_t number = is_regular ? attributes.st_dev : attributes.st_rdev;
+  const bool needs_no_flush = ReadQueueAttribute(number, "fua") == "1" ||
+                              ReadQueueAttribute(number, "write_cache") == "write through";
+  return needs_no_flush ? SyncSupport::kFast : SyncSupport::kAddsFlush;
 }
 
 // A hole in a preallocated file could make a later write fail with ENOSPC.
@@ -324,10 +355,8 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   }
   // Otherwise reads make the next flush write the inode. Only the file's owner may set it.
   if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
-  const bool has_native_durable_write =
-      is_in_memory || DetectNativeDurableWrite(is_regular ? attributes.st_dev : attributes.st_rdev);
   return std::make_unique<UringDevice>(loop, path, std::move(file), size / kBlockSize * kBlockSize,
-                                       is_in_memory, has_native_durable_write,
+                                       is_in_memory, DetectSyncSupport(attributes, file_system),
                                        ChooseDiscardMethod(attributes, is_sparse));
 }
 
