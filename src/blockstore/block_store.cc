@@ -492,7 +492,8 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, De
     PETAL_CO_RETURN_IF_ERROR(co_await admission);
   }
   PETAL_CO_RETURN_IF_ERROR(co_await blockstore::CommitRecovery(io, *store));
-  blockstore::ReserveIntentRings(options, *store);
+  // Frames save requests at the price of bytes.
+  if (!device.HasBandwidthLimit()) blockstore::ReserveIntentRings(options, *store);
   co_return std::make_unique<blockstore::LoggedBlockStore>(loop, device, options, std::move(store));
 }
 

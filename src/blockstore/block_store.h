@@ -54,7 +54,7 @@ struct BlockStoreOptions {
   // replayed log, up to 8. Must not be 0.
   uint64_t log_bytes_per_recovery_thread = 16 * kMiB;
   // The size of each ring of the intent log. By default it follows from the size of the device.
-  std::optional<uint32_t> intent_ring_block_count = 0;
+  std::optional<uint32_t> intent_ring_block_count;
   // The intent log is used after this many small batches, until a pause of the idle time.
   uint64_t intent_log_entry_batch_count = 8;
   Duration intent_log_idle_time = 20ms;

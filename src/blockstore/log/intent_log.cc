@@ -72,18 +72,25 @@ void IntentLog::WriteBlocks(uint32_t position, uint32_t count, uint64_t batch_nu
     std::memcpy(&second[i * kBlockSize], &first[(count - 1 - i) * kBlockSize], kBlockSize);
   }
   submit_time_ = loop_.GetTime();
-  const auto write = [this](Location location, ByteSpan blocks) {
-    ++pending_write_count_;
-    device_.WriteDurably(location * kBlockSize, blocks,
-                         [this](const Status& status) { FinishWrite(status); });
+  needs_flush_ = !device_.HasNativeDurableWrite();
+  const auto method = needs_flush_ ? &Device::Write : &Device::WriteDurably;
+  const auto write = [&](Location location, ByteSpan blocks) {
+    ++pending_count_;
+    (device_.*method)(location * kBlockSize, blocks,
+                      [this](const Status& status) { FinishOperation(status); });
   };
   write(GetRings().GetLocation(0, position), first);
   write(GetRings().GetLocation(1, position + count - 1), second);
 }
 
-void IntentLog::FinishWrite(const Status& status) {
+void IntentLog::FinishOperation(const Status& status) {
   write_status_.Update(status);
-  if (--pending_write_count_ > 0) return;
+  if (--pending_count_ > 0) return;
+  if (std::exchange(needs_flush_, false) && write_status_.ok()) {
+    ++pending_count_;
+    submit_time_ = loop_.GetTime();
+    return device_.Flush([this](const Status& result) { FinishOperation(result); });
+  }
   submit_time_.reset();
   const Status result = std::exchange(write_status_, absl::OkStatus());
   if (!result.ok() && head_ == 0) initialized_count_ = 0;

@@ -45,7 +45,7 @@ class IntentLog {
 
  private:
   void WriteBlocks(uint32_t position, uint32_t count, uint64_t batch_number);
-  void FinishWrite(const Status& status);
+  void FinishOperation(const Status& status);
 
   EventLoop& loop_;
   Device& device_;
@@ -57,7 +57,8 @@ class IntentLog {
   ByteVector payload_;
   BlockBuffer buffer_;
   std::optional<Time> submit_time_;
-  int pending_write_count_ = 0;
+  int pending_count_ = 0;
+  bool needs_flush_ = false;
   Status write_status_;
 };
 

@@ -1,0 +1,66 @@
+"""Writes that are only in the intent logs survive a power loss that also destroys whole rings."""
+
+import os
+import signal
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+from machine_reboot import power_off
+from nbd_io import BLOCK_SIZE, open_nbd, send_read, send_write
+
+SERVERS = ("storage-0", "storage-1")
+BLOCK_COUNT = 41
+# Of Superblock::intent_rings in src/blockstore/device_format.h.
+INTENT_RINGS_OFFSET = 80
+
+
+def get_device_path(cluster: LocalCluster, server: str) -> Path:
+    return cluster.directory / server / "data/device-0"
+
+
+def write_until_a_frame_is_last(cluster: LocalCluster, uri: str) -> bytes:
+    """Returns the acknowledged data. The servers are paused, and no batch holds its last block."""
+    handle = open_nbd(uri)
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        cluster.wait_until_healthy()
+        blocks = [os.urandom(BLOCK_SIZE) for _ in range(BLOCK_COUNT)]
+        for index, block in enumerate(blocks):
+            assert send_write(handle, index * BLOCK_SIZE, block).wait_for_reply()
+        cluster.kill_nodes(*SERVERS, signal_number=signal.SIGSTOP)
+        if all(blocks[-1] not in get_device_path(cluster, name).read_bytes() for name in SERVERS):
+            return b"".join(blocks)
+        cluster.kill_nodes(*SERVERS, signal_number=signal.SIGCONT)
+    pytest.skip("the file system's commits are too fast or too slow for the intent log")
+
+
+def erase_rings(device: Path, ring_indexes: list[int]) -> None:
+    with open(device, "r+b") as file:
+        *locations, count = struct.unpack_from("<3I", file.read(BLOCK_SIZE), INTENT_RINGS_OFFSET)
+        assert count > 0
+        for index in ring_indexes:
+            file.seek(locations[index] * BLOCK_SIZE)
+            file.write(bytes(count * BLOCK_SIZE))
+
+
+@pytest.mark.parametrize("erased_rings", [[0], [0, 1]])
+def test_site_serves_after_a_power_loss_with_erased_rings(new_cluster: LocalCluster,
+                                                          erased_rings: list[int]) -> None:
+    cluster = new_cluster
+    cluster.create("--device-size", "128M", server_count=len(SERVERS))
+    wait_until(lambda: cluster.run_json("status")["feature_level"] >= 3, "the level is raised")
+    data = write_until_a_frame_is_last(cluster, cluster.create_attached_disk("vm", "8M"))
+    power_off(cluster, *cluster.list_nodes())
+    erase_rings(get_device_path(cluster, "storage-0"), erased_rings)
+    erase_rings(get_device_path(cluster, "storage-1"), [1])
+    cluster.manage("up")
+    if len(erased_rings) == 2:
+        cluster.wait_for_log("storage-0", "may have been acknowledged")
+    cluster.wait_until_healthy()
+    cluster.stop_node("storage-1")
+    read = send_read(open_nbd(cluster.attach_disk("vm")), 0, len(data))
+    assert read.wait_for_reply() and read.get_data() == data
