@@ -28,6 +28,7 @@ each defect.
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)
 - [Handing a gateway over to a new process](gateway-handover.md)
+- [How long a running server stays out of its write sets](rejoin-delay.md)
 - [Handshake storms](handshake-storms.md)
 - [How much of a device repair may take](repair-budget.md)
 - [How the load generator verifies reads](bench-verifier.md)
