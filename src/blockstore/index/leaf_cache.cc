@@ -6,6 +6,8 @@ namespace petal::blockstore {
 
 // A CachedLeaf with its list node, and the root of its index.
 constexpr uint64_t kCachedLeafOverhead = 200;
+// Bounds the time that a full cache spends on decoding. A sparse leaf takes over 100 KiB.
+constexpr uint64_t kAdmittedBytesPerMiss = 2 * kKiB;
 constexpr Duration kEvictionRetryDelay = 100ms;
 
 void LeafCache::SetLimit(uint64_t limit_bytes) {
@@ -22,7 +24,13 @@ bool LeafCache::AdmitLeaf(SegmentId segment, BlockRange blocks) {
   const uint64_t hash =
       ((uint64_t{segment.disk} << 32 | segment.index) * kMultiplier + blocks.begin + 1) *
       kMultiplier;
-  return std::exchange(recent_misses_[(hash >> 32) % recent_misses_.size()], hash) == hash;
+  admission_credit_ += kAdmittedBytesPerMiss;
+  if (std::exchange(recent_misses_[(hash >> 32) % recent_misses_.size()], hash) != hash ||
+      admission_credit_ * leaves_.size() < size_) {
+    return false;
+  }
+  admission_credit_ = 0;
+  return true;
 }
 
 std::optional<BlockIndex> LeafCache::DecodePages(const LeafEntry& entry, ByteSpan block,

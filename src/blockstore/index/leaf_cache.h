@@ -51,6 +51,7 @@ class LeafCache {
   std::list<CachedLeaf> leaves_;  // The next to evict is first.
   std::vector<std::pair<SegmentId, IndexPin::weak_type>> pins_;
   uint64_t size_ = 0;
+  uint64_t admission_credit_ = 0;
   std::vector<uint64_t> recent_misses_;  // Hashes of leaves, each at the index that it determines.
   uint64_t limit_bytes_ = 64 * kMiB;
   FreeQueue replaced_entries_;
