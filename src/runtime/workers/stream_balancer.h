@@ -31,7 +31,7 @@ class OffloadPolicy {
 };
 
 // Moves the busy streams of one event loop to workers while the loop is saturated, and back
-// afterwards. It starts the workers when it first needs them. See journal/socket-workers.md.
+// afterwards. It starts the workers when it first needs them. See journal/worker-pool.md.
 class StreamBalancer : public std::enable_shared_from_this<StreamBalancer> {
  public:
   // Returns the `worker_count` for each of `loop_count` loops that leaves most cores to others.
