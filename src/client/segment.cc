@@ -34,11 +34,8 @@ void Segment::ApplyView(const SegmentView& view) {
   }
   if (view.config.generation != GetView().config.generation) record_map_.Clear();
   writer_.RecordOutcomes(view.config);
-  std::vector<Member> old_members;
-  if (!reader_.IsIdle() && view.config.generation == GetView().config.generation)
-    old_members.assign(GetMembers().begin(), GetMembers().end());
   write_set_.SetView(view);
-  reader_.HandleNewMembers(old_members);
+  reader_.ForgetAllMembers();
   patch_fallback_.HandleViewChange();
   retry_delay_ = kMinRetryDelay;
   retry_timer_.Cancel();

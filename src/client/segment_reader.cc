@@ -106,7 +106,7 @@ bool SegmentReader::SendRead(PendingRead& pending) {
     }
     if (pending.asked_mask == 0) pending.send_time = context_.GetLoop().GetEventTime();
     pending.asked_mask |= GetMask(*member);
-    StartHedgeTimer();
+    hedge_timer_.StartIfIdle(context_.GetHedgePolicy().GetDelay(), [this] { HedgeSlowReads(); });
     return true;
   }
   ScheduleHedgeRetry(pending);
@@ -137,10 +137,6 @@ bool SegmentReader::Retry() {
     pending.refused_mask &= now < pending.damage_retry_time ? pending.damaged_mask : 0;
   }
   return Send();
-}
-
-void SegmentReader::StartHedgeTimer() {
-  hedge_timer_.StartIfIdle(context_.GetHedgePolicy().GetDelay(), [this] { HedgeSlowReads(); });
 }
 
 void SegmentReader::HedgeSlowReads() {
@@ -242,15 +238,7 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
     Finish(pending, absl::OkStatus(), payload);
     return true;
   }
-  if (member == nullptr) {
-    // A refusal under an earlier view says nothing about the present one.
-    for (const Member& each : write_set_.GetMembers()) {
-      if (each.entry.store == reply.tag.store) pending->asked_mask &= ~GetMask(each);
-    }
-    if (pending->asked_mask == 0) return SendRead(*pending);
-    StartHedgeTimer();
-    return true;
-  }
+  if (member == nullptr) return true;
   pending->asked_mask &= ~GetMask(*member);
   const bool is_declined = reply.result == IoResult::kBusy && pending->declined_mask == 0;
   (is_declined ? pending->declined_mask : pending->refused_mask) |= GetMask(*member);
@@ -291,22 +279,12 @@ void SegmentReader::ForgetMember(const Member& member) {
   has_unsent_reads_ = true;
 }
 
-void SegmentReader::HandleNewMembers(std::span<const Member> old_members) {
+void SegmentReader::ForgetAllMembers() {
   for (PendingRead& pending : reads_) {
-    const uint32_t old_asked_mask = std::exchange(pending.asked_mask, 0);
-    for (size_t index = 0; index < old_members.size(); ++index) {
-      if ((old_asked_mask >> index & 1) == 0) continue;
-      for (const Member& member : write_set_.GetMembers()) {
-        if (member.entry == old_members[index].entry && member.link == old_members[index].link)
-          pending.asked_mask |= GetMask(member);
-      }
-    }
-    pending.refused_mask = pending.damaged_mask = pending.declined_mask = 0;
+    pending.asked_mask = pending.refused_mask = pending.damaged_mask = pending.declined_mask = 0;
     pending.was_refused = false;
   }
   has_unsent_reads_ = true;
-  // A read may have gained a second replica to ask.
-  if (!reads_.empty()) StartHedgeTimer();
 }
 
 template <typename Predicate>

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "client/read_balancer.h"
@@ -64,9 +63,8 @@ class SegmentReader {
   bool HandleReply(const Member* member, const IoReply& reply, ByteSpan payload);
   // The member will not answer what it was sent.
   void ForgetMember(const Member& member);
-  // The write set has a new view. A read stays with a member that is unchanged since `old_members`:
-  // its answer remains valid, and duplicates would double the queue of the busiest replica.
-  void HandleNewMembers(std::span<const Member> old_members);
+  // The members have changed.
+  void ForgetAllMembers();
 
   // Fails the reads of `layer`.
   void Abort(Layer layer, const Status& status);
@@ -116,7 +114,6 @@ class SegmentReader {
   bool IsWindowFull() const;
   bool IsDamagedEverywhere(const PendingRead& pending) const;
   bool SplitRead(std::vector<PendingRead>::iterator pending);
-  void StartHedgeTimer();
   void HedgeSlowReads();
   // The replica that a read still waits for may never answer, so one that refused is asked again.
   void ScheduleHedgeRetry(const PendingRead& pending);

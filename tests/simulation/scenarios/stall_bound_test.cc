@@ -1,7 +1,6 @@
 // The longest wait of a request through one failure, in simulated time.
 
 #include "simulation/scenarios/loaded_scenario.h"
-#include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
 namespace {
@@ -78,23 +77,6 @@ TEST_F(StallBoundTest, SilentFailureIsProbedBeforeTheFirstHeartbeatsOfItsPeers) 
     ASSERT_OK(cluster_.WaitUntilHealthy(5s));
   }
   EXPECT_LT(MeasureStallMs(0s), 400);
-}
-
-using RejoinTest = MirrorScenarioWithServers<2>;
-
-TEST_F(RejoinTest, SurvivorGetsNoDuplicatesOfItsOutstandingReads) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  DriveOptions& drive = left_->GetDrives().front()->GetOptions();
-  drive.min_latency = drive.max_latency = 500ms;
-  // A current replica would get hedged reads.
-  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 400ms);
-  const uint64_t sent_bytes = network_.GetCounters().sent_bytes;
-  right_->Start();
-  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kStripeSize}));
-  ASSERT_EQ(GetState(*right_), "syncing");
-  simulation_.RunFor(2s);
-  EXPECT_LT(network_.GetCounters().sent_bytes - sent_bytes, 2 * kStripeSize);
 }
 
 }  // namespace
