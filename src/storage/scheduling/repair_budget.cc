@@ -13,12 +13,6 @@ constexpr double kDeltaLatencyFactor = 2;
 constexpr double kMinTransferSeconds = 200e-6;
 // A seal waits for the transfer in progress, so this bounds what repair adds to a failover.
 constexpr double kMaxTransferSeconds = 0.04;
-// Above this mean latency and queue length, a delta with a covering spare waits some latencies
-// between transfers. Reads return as its segments are promoted, and the sum would exceed the
-// device's capacity.
-constexpr double kBacklogSeconds = 0.03;
-constexpr double kBacklogCount = 12;
-constexpr double kBacklogWaitFactor = 3;
 // Other transfers pause for this long after each step of a catch-up under a seal.
 constexpr Duration kCatchUpPriorityTime = 300ms;
 constexpr double kMaxWaitSeconds = 0.5;
@@ -59,6 +53,7 @@ bool RepairBudget::IsIdle(RepairUrgency urgency) {
   const double mean_count = load_.GetMeanCount(loop_.GetTime());
   // A device that serves many requests in parallel is never empty, but has lulls.
   double max_count = mean_count / 16;
+  if (IsDelta(urgency)) max_count = mean_count / 2;
   if (IsRemirroring(urgency)) {
     if (loop_.GetTime() >= GetYieldEnd(urgency) &&
         share_.MayStartTransfer(load_.GetOutstandingCount() + load_.GetQueuedCount()))
@@ -97,8 +92,7 @@ void RepairBudget::PauseForCatchUp() { resume_time_ = loop_.GetTime() + kCatchUp
 void RepairBudget::RecordForegroundLatency(Time now, Duration latency) {
   window_.RecordForegroundLatency(now, latency);
   share_.RecordRequest(now, load_.GetMeanCount(now));
-  for (const RepairUrgency urgency :
-       {RepairUrgency::kRedundancy, RepairUrgency::kThirdCopy, RepairUrgency::kBackground}) {
+  for (const RepairUrgency urgency : kRepairOrder) {
     Lane& lane = GetLane(urgency);
     if (lane.on_idle && (IsIdle(urgency) || GetWindow(urgency) != 0)) {
       return std::exchange(lane.on_idle, nullptr)(true);
@@ -130,11 +124,8 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   if (GetWindow(urgency) != 0) {
     window_.RecordUse(loop_.GetTime());
     load_.RecordRepairWindow(GetWindow(urgency), loop_.GetTime() + kLanePriorityTime);
-  } else if (!IsDelta(urgency)) {
+  } else if (urgency != RepairUrgency::kDelta || is_covered) {
     co_await WaitUntilIdleOrOverdue(urgency);
-  } else if (is_covered && GetLatencySeconds() > kBacklogSeconds &&
-             load_.GetMeanCount(loop_.GetTime()) > kBacklogCount) {
-    co_await Sleep(loop_, ConvertWaitTime(kBacklogWaitFactor * GetLatencySeconds()));
   }
   co_return permit;
 }

@@ -11,7 +11,7 @@
 
 namespace petal {
 
-// The values are those of pb::FetchRecords. Deltas do not wait for an idle device.
+// The values are those of pb::FetchRecords.
 enum class RepairUrgency : uint8_t {
   kBlocking = 0,        // Requests wait for it, so it has no budget.
   kDelta = 1,           // Restores a second copy by copying the missed writes.
@@ -54,7 +54,8 @@ class RepairBudget {
         blocking_fetches_(loop, kMaxFetchCount) {}
 
   // Waits for the turn of one device transfer, which lasts while the permit is held. Among deltas,
-  // those whose segment `is_covered` by a spare go last, because it survives another failure.
+  // those whose segment `is_covered` by a spare go last and wait for a short queue, because it
+  // survives another failure.
   Task<Semaphore::Permit> WaitForTurn(RepairUrgency urgency, bool is_covered = false);
 
   // Bounds the memory of transfers to this store. A fetch holds the permit until it is installed.

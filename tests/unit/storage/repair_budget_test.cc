@@ -97,6 +97,21 @@ TEST_F(RepairBudgetTest, DeltaWithoutACoveringSpareGoesFirst) {
   EXPECT_GT(record_counts_[0], 10 * record_counts_[1]);
 }
 
+TEST_F(RepairBudgetTest, DeltaOfASegmentThatSurvivesAFailureWaitsForAShortQueue) {
+  for (const RepairUrgency urgency : {RepairUrgency::kDelta, RepairUrgency::kThirdCopyDelta}) {
+    TaskScope transfers;
+    const bool is_covered = urgency == RepairUrgency::kDelta;
+    transfers.Spawn(RunTransfers(urgency, is_covered, 1ms, record_counts_[0] = 0));
+    simulation_.RunFor(10s);
+    EXPECT_NEAR(record_counts_[0], 10000 * RepairBudget::kMinRateFraction, 50);
+    const uint64_t floor_count = record_counts_[0];
+    for (int i = 0; i < 6; ++i) load_.EndRequest(loop_.GetTime(), kBlockSize);
+    simulation_.RunFor(40ms);
+    EXPECT_GE(record_counts_[0], floor_count + 8);
+    for (int i = 0; i < 6; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize);
+  }
+}
+
 TEST_F(RepairBudgetTest, SecondCopyGoesBeforeThirdCopy) {
   tasks_.Spawn(RunTransfers(RepairUrgency::kRedundancy, false, 1ms, record_counts_[0]));
   for (const RepairUrgency urgency : {RepairUrgency::kThirdCopyDelta, RepairUrgency::kThirdCopy}) {
