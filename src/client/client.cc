@@ -14,6 +14,7 @@
 #include "client/session_table.h"
 #include "client/stuck_segments.h"
 #include "protocol/load_report.h"
+#include "protocol/peer_probe.h"
 
 namespace petal {
 namespace {
@@ -309,6 +310,14 @@ class ClientNode final : public Client,
       }
     }
     return usage;
+  }
+
+  Task<bool> IsDeclaredDown(std::string address) override {
+    const std::shared_ptr<Channel> channel = leader_.GetChannel();
+    if (!channel) co_return false;
+    const pb::Request request = MakeProbe(address);
+    const CallResult result = co_await channel->Call(request, node_.GetTiming().probe_timeout);
+    co_return result.ok() && !result->is_reachable();
   }
 
   void ReportSuspect(Suspicion suspicion) override {

@@ -60,7 +60,14 @@ Task<> ServerRouter::RunSearch(ServerLink& link) {
     }
     const bool is_unreachable = search.failed_round_count >= kUnreachableRoundCount;
     // The leader bypasses an unreachable server for as long as the reports continue.
-    if (delegate_.GetUsage(address) < (is_unreachable ? Usage::kOffline : Usage::kInWriteSet)) {
+    const Usage usage = delegate_.GetUsage(address);
+    bool is_needed = usage == Usage::kInWriteSet;
+    if (usage == Usage::kOffline && is_unreachable) {
+      const bool is_down = co_await delegate_.IsDeclaredDown(address);
+      if (search.HasAnswer()) break;
+      is_needed = !is_down || delegate_.GetUsage(address) == Usage::kInWriteSet;
+    }
+    if (!is_needed) {
       MarkCovered("client.abandon_link");
       link.MarkAbandoned();
       break;

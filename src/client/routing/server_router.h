@@ -24,6 +24,8 @@ class ServerRouter {
     virtual ~Delegate() = default;
 
     virtual Usage GetUsage(const std::string& address) = 0;
+    // False also if the leader does not answer.
+    virtual Task<bool> IsDeclaredDown(std::string address) = 0;
     virtual void ReportSuspect(Suspicion suspicion) = 0;
   };
 

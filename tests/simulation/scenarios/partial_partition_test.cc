@@ -15,12 +15,32 @@ class PartialPartitionTest : public LoadedScenario {
   }
 };
 
+TEST_F(PartialPartitionTest, RelayReplacesASilentLinkWithoutABypass) {
+  StartLoad();
+  CutGatewayFrom(0);
+  EXPECT_LT(MeasureStallMs(1s), 100);
+  EXPECT_EQ(CountEvents(" is bypassed"), 0);
+}
+
+TEST_F(PartialPartitionTest, SearchForADeadServerEndsAfterALateFailover) {
+  StartLoad(/*requests_per_second=*/200);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  GetStorage(0).PowerOff();
+  simulation_.RunFor(2s);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  simulation_.RunFor(10s);
+  const uint64_t connection_count = network_.CountConnections("gateway-0", "storage-0");
+  simulation_.RunFor(10s);
+  EXPECT_EQ(network_.CountConnections("gateway-0", "storage-0"), connection_count);
+  EXPECT_TRUE(HasReached("client.abandon_link"));
+}
+
 TEST_F(PartialPartitionTest, GatewayRelaysThroughTheOnlyServerThatItReaches) {
   StartLoad(/*requests_per_second=*/300);
   for (size_t index = 1; index < 8; ++index) CutGatewayFrom(index);
   simulation_.RunFor(5s);
   network_.Heal();
-  EXPECT_LT(MeasureStallMs(6s), 800);
+  EXPECT_LT(MeasureStallMs(6s), 200);
   EXPECT_EQ(GetCoverageCounts()["client.direct_path_restored"], 7U);
   EXPECT_EQ(CountEvents(" is bypassed"), 0);
 }
@@ -31,7 +51,7 @@ TEST_F(PartialPartitionTest, ServerThatOnlyTheMetadataServersReachStallsRequests
   for (size_t index = 1; index < 8; ++index)
     network_.Partition({"storage-0"}, {GetStorage(index).GetName()});
   simulation_.RunFor(2s);
-  EXPECT_LT(GetLoad().GetWorstLatencyMs(), 1300);
+  EXPECT_LT(GetLoad().GetWorstLatencyMs(), 450);
   GetLoad().ResetLatencies();
   simulation_.RunFor(30s);
   EXPECT_TRUE(HasProblem("storage-0"));
