@@ -260,7 +260,7 @@ void GlobalState::AddDisk(DiskState disk, DiskPlacement ring) {
   for (uint32_t index = 0; index < added.segments.size(); ++index) {
     for (const ReplicaEntry& entry : added.segments[index].config.replicas) {
       StoreState& store = stores.at(entry.store);
-      store.segments.insert({id, index});
+      store.segments.insert(store.segments.end(), {id, index});
       store.change_epoch =
           std::max({store.change_epoch, added.record.epoch(), added.segments[index].config.epoch});
     }
