@@ -130,6 +130,9 @@ class Experiment {
   }
 
   Task<Status> SetUp() {
+    for (MetadataProcess& process : processes_) process.Start();
+    PETAL_CO_RETURN_IF_ERROR(co_await WaitForStatus(&Experiment::HasAllFollowers));
+    co_await RunInBackground([&] { fleet_.StartGateways(); });
     PETAL_CO_RETURN_IF_ERROR(co_await StartServers(options_.fleet.server_count));
     co_return co_await WaitUntilSettled();
   }
@@ -159,26 +162,31 @@ class Experiment {
 
   Duration GetTimeout() const { return options_.timeout_seconds * 1s; }
 
+  bool HasAllFollowers(const pb::ClusterStatus& status) const {
+    return std::ranges::count(status.metadata_servers(), "follower",
+                              &pb::MetadataServerInfo::state) +
+               1 ==
+           std::ranges::count_if(processes_, &MetadataProcess::IsRunning);
+  }
+
   // Every running node is registered, and no segment is worse off than the failures require.
   bool IsSettled(const pb::ClusterStatus& status) const {
     const bool is_complete = up_server_count_ == options_.fleet.server_count;
-    return std::ranges::count(status.metadata_servers(), "follower",
-                              &pb::MetadataServerInfo::state) +
-                   1 ==
-               std::ranges::count_if(processes_, &MetadataProcess::IsRunning) &&
-           status.up_server_count() == up_server_count_ &&
+    return HasAllFollowers(status) && status.up_server_count() == up_server_count_ &&
            status.unavailable_segment_count() == 0 && (!is_complete || status.health() == "ok") &&
            std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected) ==
                options_.fleet.gateway_count;
   }
 
-  Task<Status> WaitUntilSettled() {
+  Task<Status> WaitUntilSettled() { return WaitForStatus(&Experiment::IsSettled); }
+
+  Task<Status> WaitForStatus(bool (Experiment::*predicate)(const pb::ClusterStatus&) const) {
     pb::AdminRequest request;
     request.mutable_get_status();
     for (const Time deadline = node_.loop.GetTime() + GetTimeout();
          node_.loop.GetTime() < deadline;) {
       const StatusOr<pb::AdminResponse> response = co_await TimeCall(request);
-      if (response.ok() && IsSettled(response->status())) co_return absl::OkStatus();
+      if (response.ok() && (this->*predicate)(response->status())) co_return absl::OkStatus();
       co_await Sleep(node_.loop, kStatusInterval);
     }
     co_return absl::DeadlineExceededError("the cluster did not settle");
