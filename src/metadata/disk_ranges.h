@@ -6,6 +6,8 @@
 
 namespace petal {
 
+inline constexpr size_t kDisksPerRange = 128;
+
 struct DiskRange {
   using Iterator = IndexedMap<DiskId, DiskState>::const_iterator;
 
@@ -18,7 +20,6 @@ struct DiskRange {
 
 // Divides the disks into ascending ranges, each a thread's unit of work. It reads few of them.
 inline std::vector<DiskRange> DivideDisks(const GlobalState& state) {
-  constexpr size_t kDisksPerRange = 128;
   const size_t range_count = 1 + state.disks.size() / kDisksPerRange;
   std::vector<DiskRange> ranges(range_count, {state.disks.begin(), state.disks.end()});
   for (size_t index = 1; index < range_count; ++index) {

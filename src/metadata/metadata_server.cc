@@ -86,7 +86,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
 
   void RestoreSnapshot(std::string_view snapshot) override {
     PETAL_CHECK(leader_ == nullptr);
-    StatusOr<GlobalState> state = RestoreState(snapshot);
+    StatusOr<GlobalState> state = RestoreState(snapshot, workers_);
     ExitOnError(state.status());
     state_ = *std::move(state);
     node_.revocations.Add(state_.revoked_serials);

@@ -132,15 +132,15 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
   return segments;
 }
 
-Status RestoreDisk(GlobalState& state, const pb::Snapshot::Disk& disk) {
-  PETAL_ASSIGN_OR_RETURN(std::vector<SegmentRecord> segments, RestoreSegments(state, disk));
+Status RestoreDisk(GlobalState& state, pb::Snapshot::Disk& disk,
+                   std::vector<SegmentRecord> segments) {
   if (segments.size() < kMinSlotCount || state.disks.contains(disk.record().id()) ||
       !state.placement.ring_templates.contains(disk.ring_template()) ||
       !std::ranges::all_of(disk.slots(), [&](StoreId id) { return state.stores.contains(id); })) {
     return MakeDamageError();
   }
   state.AddDisk(
-      {disk.record(), std::move(segments)},
+      {std::move(*disk.mutable_record()), std::move(segments)},
       {.ring_template = disk.ring_template(), .slots = {disk.slots().begin(), disk.slots().end()}});
   return absl::OkStatus();
 }
@@ -219,6 +219,11 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers) {
 }
 
 StatusOr<GlobalState> RestoreState(std::string_view bytes) {
+  ThreadPool no_workers;
+  return RestoreState(bytes, no_workers);
+}
+
+StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers) {
   pb::Snapshot snapshot;
   if (!snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
     return MakeDamageError();
@@ -246,8 +251,14 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   for (const pb::Snapshot::RingTemplate& ring : snapshot.ring_templates()) {
     state.placement.ring_templates[ring.id()].assign(ring.servers().begin(), ring.servers().end());
   }
-  for (const pb::Snapshot::Disk& disk : snapshot.disks()) {
-    PETAL_RETURN_IF_ERROR(RestoreDisk(state, disk));
+  std::vector<StatusOr<std::vector<SegmentRecord>>> segments(snapshot.disks_size());
+  workers.ForEachIndex(segments.size(), kDisksPerRange, [&](size_t index) {
+    segments[index] = RestoreSegments(state, snapshot.disks(static_cast<int>(index)));
+  });
+  for (int index = 0; index < snapshot.disks_size(); ++index) {
+    PETAL_RETURN_IF_ERROR(segments[index].status());
+    PETAL_RETURN_IF_ERROR(
+        RestoreDisk(state, *snapshot.mutable_disks(index), *std::move(segments[index])));
   }
   for (const pb::Snapshot::FormerStore& former : snapshot.former_stores()) {
     state.former_stores[former.uuid()] = former.may_return();

@@ -14,6 +14,7 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers);
 
 // Fails as CheckStateFormat does, or with DataLoss if the snapshot is malformed or inconsistent.
 StatusOr<GlobalState> RestoreState(std::string_view bytes);
+StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers);
 
 // Fails unless this release can apply a command or snapshot of `format_version`.
 Status CheckStateFormat(uint32_t format_version);
