@@ -27,6 +27,10 @@ constexpr Duration kDescriptorCheckInterval = 500ms;
 constexpr Duration kMinTransferInterval = 30s;
 constexpr unsigned kMaxMetadataThreadCount = 8;
 
+size_t GetMetadataWorkerCount() {
+  return std::clamp(std::thread::hardware_concurrency(), 1U, kMaxMetadataThreadCount) - 1;
+}
+
 class MetadataService final : public Service {
  public:
   MetadataService(EventLoop& loop, std::unique_ptr<paxos::Storage> storage,
@@ -84,8 +88,7 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
 MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
   MetadataOptions options;
   options.cluster = cluster;
-  options.worker_count =
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxMetadataThreadCount) - 1;
+  options.worker_count = GetMetadataWorkerCount();
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
   options.address = config.address.Format();
   options.listen_address = GetListenAddress(config.address, config.listen_host).Format();
@@ -128,6 +131,7 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);
+  network.AddHandshakeWorkers(GetMetadataWorkerCount());
   PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config, path));
   return loop->RunTask(
       RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));

@@ -19,7 +19,8 @@ class HandshakeLimiter {
   // A timer with this delay runs in a later iteration, after the limit has been renewed.
   static constexpr Duration kRetryDelay = 1ms;
 
-  explicit HandshakeLimiter(EventLoop& loop) : loop_(loop), timer_(loop) {}
+  explicit HandshakeLimiter(EventLoop& loop, int64_t thread_count = 1)
+      : loop_(loop), thread_count_(thread_count), timer_(loop) {}
 
   bool IsExhausted(Step step) const {
     return admitted_counts_[static_cast<size_t>(step)] >= max_step_count_;
@@ -33,14 +34,14 @@ class HandshakeLimiter {
     return true;
   }
 
-  // Runs an admitted step.
+  // Runs `count` admitted steps.
   template <typename Function>
-  void RunStep(Function function) {
+  void RunSteps(int64_t count, Function function) {
     StartPeriod();
     const Time start_time = loop_.GetTime();
     function();
     step_time_ += loop_.GetTime() - start_time;
-    ++finished_count_;
+    finished_count_ += count;
   }
 
  private:
@@ -54,8 +55,8 @@ class HandshakeLimiter {
       const Duration other_time = loop_.GetTime() - start_time - step_time_;
       if (step_time_ > Duration::zero()) {
         const Duration budget = std::clamp(other_time / 2, kMinTime, kMaxTime);
-        max_step_count_ =
-            std::clamp<int64_t>(budget * finished_count_ / step_time_, 1, kMaxStepCount);
+        max_step_count_ = std::clamp<int64_t>(budget * finished_count_ / step_time_, 1,
+                                              kMaxStepCount * thread_count_);
       }
       admitted_counts_ = {};
       finished_count_ = 0;
@@ -64,6 +65,7 @@ class HandshakeLimiter {
   }
 
   EventLoop& loop_;
+  const int64_t thread_count_;
   int64_t max_step_count_ = 4;
   // Of the present period.
   std::array<int64_t, 2> admitted_counts_{};

@@ -21,7 +21,7 @@ Status MakeForeignClusterError(std::string_view reason) {
 
 }  // namespace
 
-// OpenSSL reads from the transport's receive buffer, and writes to the transport's output queue.
+// OpenSSL reads from the transport's receive buffer, and writes to `output_`.
 const BIO_METHOD* TlsHandshake::GetBioMethod() {
   static const BIO_METHOD* const shared_method = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "petal stream");
@@ -35,7 +35,7 @@ const BIO_METHOD* TlsHandshake::GetBioMethod() {
       return *length == 0 ? 0 : 1;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* length) {
-      static_cast<TlsHandshake*>(BIO_get_data(bio))->transport_.Write(AsBytes({data, size}));
+      static_cast<TlsHandshake*>(BIO_get_data(bio))->output_.append(data, size);
       *length = size;
       return 1;
     });
@@ -85,10 +85,24 @@ void TlsHandshake::StoreSecret(const SSL* session, const char* line) {
 }
 
 StatusOr<const TlsHandshake::Result*> TlsHandshake::Continue(ByteSpan& input) {
+  StepResult step;
+  // More input may have arrived since Precompute.
+  do {
+    step = precomputed_ ? *std::exchange(precomputed_, std::nullopt) : RunStep(input);
+    input = input.subspan(step.read_bytes);
+  } while (step.result.ok() && *step.result == nullptr && step.read_bytes != 0 && !input.empty());
+  if (!output_.empty()) transport_.Write(AsBytes(std::exchange(output_, {})));
+  return step.result;
+}
+
+TlsHandshake::StepResult TlsHandshake::RunStep(ByteSpan input) {
   input_ = input;
-  const bool is_complete = SSL_do_handshake(session_.get()) == 1;
-  input = std::exchange(input_, {});
-  if (!is_complete) {
+  StatusOr<const Result*> result = ProcessInput();
+  return {input.size() - std::exchange(input_, {}).size(), std::move(result)};
+}
+
+StatusOr<const TlsHandshake::Result*> TlsHandshake::ProcessInput() {
+  if (SSL_do_handshake(session_.get()) != 1) {
     PETAL_RETURN_IF_ERROR(GetError());
     return nullptr;
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "runtime/network.h"
 #include "runtime/tls/record_cipher.h"
 #include "runtime/tls/tls_context.h"
@@ -34,6 +37,8 @@ class TlsHandshake {
   // Removes what it reads from the start of `input`. Returns null if it needs more, and
   // Unauthenticated if either end rejects the handshake.
   StatusOr<const Result*> Continue(ByteSpan& input);
+  // Does the work of the next Continue, whose input must start with `input`, on any thread.
+  void Precompute(ByteSpan input) { precomputed_ = RunStep(input); }
 
   // Returns the status for a peer's alert with the code `description`, after the handshake.
   static Status DescribeAlert(int description);
@@ -42,12 +47,22 @@ class TlsHandshake {
   static void StoreSecret(const SSL* session, const char* line);
 
  private:
+  struct StepResult {
+    size_t read_bytes = 0;
+    StatusOr<const Result*> result;
+  };
+
+  StepResult RunStep(ByteSpan input);
+  StatusOr<const Result*> ProcessInput();
   static const BIO_METHOD* GetBioMethod();
   Status GetError() const;
 
   Stream& transport_;
   OpenSslPointer<SSL> session_;
-  // During Continue, the bytes that OpenSSL has not yet read.
+  std::optional<StepResult> precomputed_;
+  // What OpenSSL has written since the last Continue.
+  std::string output_;
+  // During RunStep, the bytes that OpenSSL has not yet read.
   ByteSpan input_;
   int secret_count_ = 0;
   Result result_;

@@ -77,6 +77,11 @@ TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> contex
       worker_count);
 }
 
+void TlsNetwork::AddHandshakeWorkers(size_t worker_count) {
+  limiter_ = std::make_shared<HandshakeLimiter>(loop_, 1 + worker_count);
+  handshake_workers_ = std::make_shared<HandshakeWorkers>(loop_, limiter_, worker_count);
+}
+
 StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
   auto listener = std::make_unique<TlsListener>(loop_, *this, *limiter_, std::move(on_accept));
@@ -96,7 +101,7 @@ std::unique_ptr<Stream> TlsNetwork::StartTls(std::unique_ptr<Stream> transport) 
 std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
   auto accepted = std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
                                               TlsSide::kServer, std::move(stream));
-  accepted->SetLimiter(limiter_);
+  accepted->SetLimiter(limiter_, handshake_workers_);
   return accepted;
 }
 

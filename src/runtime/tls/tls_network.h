@@ -4,7 +4,7 @@
 #include <string>
 
 #include "runtime/network.h"
-#include "runtime/tls/handshake_limiter.h"
+#include "runtime/tls/handshake_workers.h"
 #include "runtime/tls/tls_context.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_network.h"
@@ -20,6 +20,10 @@ class TlsNetwork final : public Network {
   // While `loop` is saturated, up to `worker_count` threads run the streams of Connect and
   // MakeMovable.
   TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context, uint32_t worker_count = 0);
+
+  // Later bursts of accepted connections have their handshakes on `worker_count` further threads.
+  // It must precede Listen.
+  void AddHandshakeWorkers(size_t worker_count);
 
   // In a burst of connections, handshakes advance a few at a time, so that they do not delay the
   // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
@@ -52,6 +56,8 @@ class TlsNetwork final : public Network {
   UringNetwork transport_;
   std::shared_ptr<const TlsContext> context_;
   std::shared_ptr<HandshakeLimiter> limiter_;
+  // Null without workers.
+  std::shared_ptr<HandshakeWorkers> handshake_workers_;
   // Null without workers.
   std::shared_ptr<StreamBalancer> balancer_;
 };

@@ -122,11 +122,15 @@ size_t TlsStream::OnData(ByteSpan data) {
   ByteSpan input = data;
   if (!peer_) {
     const auto run_step = [&] { close_status_ = ContinueHandshake(input); };
-    if (!limiter_) {
+    if (!limiter_ || std::exchange(submitted_step_, nullptr)) {
       run_step();
     } else if (std::exchange(may_continue_handshake_, false) ||
                limiter_->AdmitStep(HandshakeLimiter::Step::kLater)) {
-      limiter_->RunStep(run_step);
+      if (handshake_workers_) {
+        SubmitHandshakeStep(data);
+        return 0;
+      }
+      limiter_->RunSteps(1, run_step);
     } else {
       transport_->SetReadingPaused(true);
       WaitForLimiter();
@@ -139,6 +143,16 @@ size_t TlsStream::OnData(ByteSpan data) {
   }
   DeliverInput();
   return data.size() - input.size();
+}
+
+void TlsStream::SubmitHandshakeStep(ByteSpan input) {
+  transport_->SetReadingPaused(true);
+  submitted_step_ = std::make_shared<HandshakeWorkers::Step>();
+  submitted_step_->compute = [this, copy = std::string(AsStringView(input))] {
+    handshake_->Precompute(AsBytes(copy));
+  };
+  submitted_step_->on_done = [this] { transport_->SetReadingPaused(is_paused_); };
+  handshake_workers_->SubmitStep(submitted_step_);
 }
 
 void TlsStream::WaitForLimiter() {

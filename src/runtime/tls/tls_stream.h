@@ -5,7 +5,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
-#include "runtime/tls/handshake_limiter.h"
+#include "runtime/tls/handshake_workers.h"
 #include "runtime/tls/tls_handshake.h"
 #include "runtime/uring/stream_buffers.h"
 
@@ -28,7 +28,12 @@ class TlsStream final : public Stream, private StreamHandler {
 
   // The handshake input after the first waits while `limiter` is exhausted. Many peers may answer
   // at once, however slowly their handshakes were started.
-  void SetLimiter(std::shared_ptr<HandshakeLimiter> limiter) { limiter_ = std::move(limiter); }
+  // With `workers`, they run the steps.
+  void SetLimiter(std::shared_ptr<HandshakeLimiter> limiter,
+                  std::shared_ptr<HandshakeWorkers> workers) {
+    limiter_ = std::move(limiter);
+    handshake_workers_ = std::move(workers);
+  }
 
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
@@ -62,6 +67,8 @@ class TlsStream final : public Stream, private StreamHandler {
   bool MaySend() const { return close_status_.ok() || (has_close_notify_ && !is_close_reported_); }
 
   void WaitForLimiter();
+  // The transport offers `input` again once the workers have processed it.
+  void SubmitHandshakeStep(ByteSpan input);
   // Both remove what they use from the start of `input`.
   Status ContinueHandshake(ByteSpan& input);
   Status DecryptRecords(ByteSpan& input);
@@ -82,6 +89,8 @@ class TlsStream final : public Stream, private StreamHandler {
   std::unique_ptr<Stream> transport_;
   std::unique_ptr<TlsHandshake> handshake_;
   std::shared_ptr<HandshakeLimiter> limiter_;
+  std::shared_ptr<HandshakeWorkers> handshake_workers_;
+  std::shared_ptr<HandshakeWorkers::Step> submitted_step_;
   bool may_continue_handshake_ = true;
   StreamHandler* handler_ = nullptr;
   // These three replace `handshake_`.
