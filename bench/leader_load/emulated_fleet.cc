@@ -45,15 +45,9 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
       worker.hosts.push_back(
           {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
     }
-  });
-}
-
-void EmulatedFleet::StartGateways() {
-  RunOnWorkers([&](Worker& worker) {
-    worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster_.tls);
-    for (uint32_t index = worker.index; index < shape_.gateway_count;
-         index += shape_.thread_count) {
-      worker.gateways.emplace_back(Node{*worker.loop, *worker.gateway_network, cluster_,
+    worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster.tls);
+    for (uint32_t index = worker.index; index < shape.gateway_count; index += shape.thread_count) {
+      worker.gateways.emplace_back(Node{*worker.loop, *worker.gateway_network, cluster,
                                         pb::ROLE_GATEWAY, GetGatewayName(index)},
                                    shared_);
     }

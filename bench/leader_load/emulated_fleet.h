@@ -28,12 +28,11 @@ struct FleetShape {
 // Runs emulated nodes on a few threads. Each method returns once all threads have done their part.
 class EmulatedFleet {
  public:
-  // Issues the servers' credentials from the authority in `directory`.
+  // Issues the servers' credentials from the authority in `directory`, and starts the gateways.
   EmulatedFleet(const std::filesystem::path& directory, const ClusterOptions& cluster,
                 const FleetShape& shape);
   ~EmulatedFleet();
 
-  void StartGateways();
   // These apply to the servers with an index below `server_count`.
   void StartServers(uint32_t server_count);
   void KillServers(uint32_t server_count);

@@ -16,8 +16,8 @@
 #include "loadgen/parallel.h"
 #include "metadata/placement.h"
 #include "metadata_process.h"
-#include "paxos/forced_group.h"
 #include "paxos/sqlite_storage.h"
+#include "paxos/state.pb.h"
 #include "protocol/admin_client.h"
 #include "runtime/files.h"
 
@@ -130,9 +130,6 @@ class Experiment {
   }
 
   Task<Status> SetUp() {
-    for (MetadataProcess& process : processes_) process.Start();
-    PETAL_CO_RETURN_IF_ERROR(co_await WaitForStatus(&Experiment::HasAllFollowers));
-    co_await RunInBackground([&] { fleet_.StartGateways(); });
     PETAL_CO_RETURN_IF_ERROR(co_await StartServers(options_.fleet.server_count));
     co_return co_await WaitUntilSettled();
   }
@@ -178,15 +175,13 @@ class Experiment {
                options_.fleet.gateway_count;
   }
 
-  Task<Status> WaitUntilSettled() { return WaitForStatus(&Experiment::IsSettled); }
-
-  Task<Status> WaitForStatus(bool (Experiment::*predicate)(const pb::ClusterStatus&) const) {
+  Task<Status> WaitUntilSettled() {
     pb::AdminRequest request;
     request.mutable_get_status();
     for (const Time deadline = node_.loop.GetTime() + GetTimeout();
          node_.loop.GetTime() < deadline;) {
       const StatusOr<pb::AdminResponse> response = co_await TimeCall(request);
-      if (response.ok() && (this->*predicate)(response->status())) co_return absl::OkStatus();
+      if (response.ok() && IsSettled(response->status())) co_return absl::OkStatus();
       co_await Sleep(node_.loop, kStatusInterval);
     }
     co_return absl::DeadlineExceededError("the cluster did not settle");
@@ -249,7 +244,26 @@ class Experiment {
   Duration longest_call_ = Duration::zero();
 };
 
-// The other metadata servers start empty, and copy the state from the first.
+// Writes the storage of the voter with that `index` in the configuration of `snapshot`.
+Task<Status> WriteMember(UringLoop& loop, const std::filesystem::path& directory,
+                         const paxos::Snapshot& snapshot, int index) {
+  const std::function<void(Callback)> post_to_loop = [&loop](Callback callback) {
+    loop.PostFromAnyThread(std::move(callback));
+  };
+  PETAL_CO_ASSIGN_OR_RETURN(
+      const auto storage,
+      paxos::OpenSqliteStorage(directory / fmt::format("metadata-{}/data", index), post_to_loop));
+  paxos::MemberState member;
+  member.set_address(snapshot.configuration().voters(index).address());
+  member.mutable_history()->set_member_id(snapshot.configuration().voters(index).member_id());
+  int write_count = 0;
+  storage->Commit({.member_state = member.SerializeAsString()}, [&] { ++write_count; });
+  storage->SaveSnapshot(std::make_shared<const std::string>(snapshot.SerializeAsString()),
+                        [&] { ++write_count; });
+  while (write_count < 2) co_await Sleep(loop, 1ms);
+  co_return absl::OkStatus();
+}
+
 Task<Status> InstallInitialState(UringLoop& loop, const Options& options,
                                  const ClusterOptions& cluster) {
   const std::filesystem::path path =
@@ -261,15 +275,19 @@ Task<Status> InstallInitialState(UringLoop& loop, const Options& options,
   std::ostringstream content;
   if (!(content << std::ifstream(path).rdbuf()))
     co_return absl::NotFoundError("cannot read " + path.string());
-  std::string state = std::move(content).str();
-  const std::function<void(Callback)> post_to_loop = [&loop](Callback callback) {
-    loop.PostFromAnyThread(std::move(callback));
-  };
-  PETAL_CO_ASSIGN_OR_RETURN(
-      const auto storage,
-      paxos::OpenSqliteStorage(options.directory / "metadata-0/data", post_to_loop));
-  co_await paxos::ForceNewGroup(loop, *storage, cluster.metadata_addresses.front(),
-                                cluster.metadata_addresses, std::move(state));
+  paxos::Snapshot snapshot;
+  snapshot.set_slot(1);
+  snapshot.set_state(std::move(content).str());
+  paxos::Configuration& configuration = *snapshot.mutable_configuration();
+  configuration.set_group_id(loop.GetRandom() | 1);
+  for (const std::string& address : cluster.metadata_addresses) {
+    paxos::Voter& voter = *configuration.add_voters();
+    voter.set_address(address);
+    voter.set_member_id(loop.GetRandom() | 1);
+  }
+  for (int index = 0; index < configuration.voters_size(); ++index) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteMember(loop, options.directory, snapshot, index));
+  }
   co_return absl::OkStatus();
 }
 
