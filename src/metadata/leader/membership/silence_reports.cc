@@ -41,19 +41,24 @@ void SilenceReports::RemoveExpiredReports() {
   std::erase_if(reports_, [now](const auto& entry) { return now >= entry.second.expiry_time; });
 }
 
-bool SilenceReports::IsGatewayIsolated(uint64_t instance, ServerId suspect) const {
+bool SilenceReports::IsGatewayIsolated(uint64_t instance, ServerId suspect) {
   const Time now = context_.GetTime();
   const bool is_recent =
       now - reports_.at({instance, suspect}).persistence_start_time < kMaxPersistenceSkew;
   std::set<ServerId> silent_servers;
   std::set<ServerId> other_servers;
-  for (const auto& [id, store] : context_.state.stores) {
+  const auto& stores = context_.state.stores;
+  auto entry = stores.lower_bound(scan_start_);
+  for (size_t count = 0; count < stores.size(); ++count, ++entry) {
+    if (entry == stores.end()) entry = stores.begin();
+    const StoreId id = entry->first;
     const StoreFacts facts = monitor_.GetFacts(id);
     if (!IsUsable(facts)) continue;
     const auto report = reports_.find({instance, facts.server});
     const bool is_silent =
         report != reports_.end() &&
         now < (is_recent ? report->second.expiry_time : report->second.persistence_expiry_time);
+    if (!is_silent && other_servers.empty()) scan_start_ = id;
     (is_silent ? silent_servers : other_servers).insert(facts.server);
     if (other_servers.size() >= 2) return false;
   }

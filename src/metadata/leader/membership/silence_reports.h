@@ -21,7 +21,7 @@ class SilenceReports {
   void RemoveExpiredReports();
 
   // The last call of RecordReport must have been a persistent one of `instance` about `suspect`.
-  bool IsGatewayIsolated(uint64_t instance, ServerId suspect) const;
+  bool IsGatewayIsolated(uint64_t instance, ServerId suspect);
 
  private:
   struct Report {
@@ -34,6 +34,8 @@ class SilenceReports {
   const StoreMonitor& monitor_;
   // By gateway instance and reported server.
   std::map<std::pair<uint64_t, ServerId>, Report> reports_;
+  // IsGatewayIsolated starts at this store, to skip those of a rack that is down.
+  StoreId scan_start_ = 0;
 };
 
 }  // namespace petal
