@@ -22,15 +22,21 @@ constexpr uint64_t kTargetSegmentSize = 64 * kGiB;
 constexpr size_t kMaxDiskCount = 32768;
 // Keeps a complete map update within one frame.
 constexpr uint64_t kMaxTotalSlotCount = 1 << 20;
+// From this many servers, each holds a small part of the slots, so both limits are multiplied.
+constexpr size_t kLargeClusterServerCount = 32;
+constexpr size_t kLargeClusterFactor = 4;
 
 Status CheckClusterLimits(const GlobalState& state, uint64_t slot_count) {
   for (const auto& [store, count] : state.placement.store_slot_counts) slot_count += count;
-  if (state.disks.size() < kMaxDiskCount && slot_count <= kMaxTotalSlotCount) {
+  const bool is_large =
+      state.feature_level >= kFeatureLevelV06 && state.servers.size() >= kLargeClusterServerCount;
+  const size_t factor = is_large ? kLargeClusterFactor : 1;
+  if (state.disks.size() < factor * kMaxDiskCount && slot_count <= factor * kMaxTotalSlotCount) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError(
-      fmt::format("a cluster holds at most {} disks and {} slots; delete a disk", kMaxDiskCount,
-                  kMaxTotalSlotCount));
+      fmt::format("this cluster holds at most {} disks and {} slots; delete a disk",
+                  factor * kMaxDiskCount, factor * kMaxTotalSlotCount));
 }
 
 Status CheckNameIsFree(const GlobalState& state, const std::string& name) {

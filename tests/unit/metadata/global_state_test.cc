@@ -97,6 +97,20 @@ TEST_F(GlobalStateTest, LimitsTheSlotsOfAllDisks) {
   EXPECT_THAT(GetMessage(CreateDisk("other", "slots: [1, 2]")), HasSubstr("at most 32768 disks"));
 }
 
+TEST_F(GlobalStateTest, LargeClusterHasHigherLimitsAfterTheUpgrade) {
+  while (state.servers.size() < 32) {
+    pb::ServerRecord server;
+    server.set_id(++state.last_server_id);
+    state.PutServer(server);
+  }
+  state.placement.store_slot_counts[1] = (1 << 22) - 3;
+  state.feature_level = kFeatureLevelV05;
+  EXPECT_THAT(GetMessage(CreateDisk("last", "slots: [1, 2]")), HasSubstr("at most 32768 disks"));
+  state.feature_level = kFeatureLevelV06;
+  EXPECT_EQ(CreateDisk("last", "slots: [1, 2]"), absl::OkStatus());
+  EXPECT_THAT(GetMessage(CreateDisk("other", "slots: [1, 2]")), HasSubstr("at most 131072 disks"));
+}
+
 TEST_F(GlobalStateTest, LimitsAGatewayRegistration) {
   const std::string prefix = "register_gateway { name: 'g' instance: 1 ";
   EXPECT_FALSE(Apply(prefix + "shard_count: 257 }").ok());
