@@ -17,6 +17,7 @@ constexpr size_t kSegmentsPerIteration = 131072;
 constexpr Duration kCountingPause = 2ms;
 constexpr Duration kBacklogCountingPause = 20ms;
 constexpr Duration kProblemCheckInterval = 2s;
+constexpr Duration kProblemCheckIntervalPerDisk = 250us;
 
 const char* GetHealthName(Health health) {
   constexpr const char* kNames[] = {"ok", "rebalancing", "degraded", "unavailable"};
@@ -384,7 +385,9 @@ ProblemSet StatusReporter::ListProblems() const {
 
 Task<> StatusReporter::RecordProblemEvents() {
   while (true) {
-    co_await Sleep(context_.node.loop, kProblemCheckInterval);
+    co_await Sleep(context_.node.loop,
+                   std::max(kProblemCheckInterval,
+                            kProblemCheckIntervalPerDisk * std::ssize(context_.state.disks)));
     // Requests wait for the reconciler, so its backlog goes first.
     if (reconciler_.IsBacklogged()) continue;
     co_await CountSegments();

@@ -72,6 +72,8 @@ void Reconciler::StartChange(PlannedSegment& segment, std::vector<SegmentChange>
     states_.erase(id);
     return;
   }
+  if (segment.lacks_home || plan.kind == kSealed || plan.kind == kOwnerProbe)
+    scheduler_.CountSerialWork();
   if (plan.needs_sweep) scheduler_.ScheduleSweep(kSweepPollInterval);
   if (plan.retry_time) scheduler_.ScheduleRetry(id, *plan.retry_time);
   if (segment.is_config_confirmed) states_[id].owner_epoch = segment.facts->segment.config.epoch;

@@ -8,10 +8,13 @@ namespace {
 constexpr size_t kMaxChangeCount = 4096;
 // Further changes, of segments that their owners report as stuck.
 constexpr size_t kMaxStuckChangeCount = 1024;
-// Reconciled per loop iteration: one segment for each server, so that no node gets many views at
-// once.
+// Reconciled per loop iteration. The size grows by kBatchGrowthFactor after a batch with little
+// serial work, to this many for each server, so that no node gets many views at once.
+constexpr size_t kBatchSizePerServer = 4;
+constexpr size_t kBatchGrowthFactor = 4;
 constexpr size_t kMinBatchSize = 256;
-constexpr size_t kMaxBatchSize = 1024;
+constexpr size_t kMaxBatchSize = 4096;
+constexpr size_t kMaxActiveBatchCount = 4;
 // While nodes wait to register, most changes would only wait for them.
 constexpr size_t kRegistrationBatchDivisor = 8;
 // Marking a segment is this many times cheaper than changing it.
@@ -118,12 +121,18 @@ void SegmentScheduler::ScheduleBatch(Duration delay) {
 }
 
 size_t SegmentScheduler::GetBatchSize() const {
-  return std::clamp(context_.state.servers.size(), kMinBatchSize, kMaxBatchSize);
+  return std::clamp(std::min(kBatchGrowthFactor * parallel_batch_size_,
+                             kBatchSizePerServer * context_.state.servers.size()),
+                    kMinBatchSize, kMaxBatchSize);
+}
+
+size_t SegmentScheduler::GetMaxChangeCount() const {
+  return std::max(kMaxChangeCount, kMaxActiveBatchCount * GetBatchSize());
 }
 
 // Changes that start one by one, as others end, would share no messages.
 bool SegmentScheduler::HasRoomForBatch() const {
-  return active_count_ + GetBatchSize() <= kMaxChangeCount;
+  return active_count_ + GetBatchSize() <= GetMaxChangeCount();
 }
 
 void SegmentScheduler::ReconcileBatch() {
@@ -131,7 +140,7 @@ void SegmentScheduler::ReconcileBatch() {
       GetBatchSize() / (context_.session_requests.IsEmpty() ? 1 : kRegistrationBatchDivisor);
   ExpandMarkedStores(kMarksPerChange * batch_size);
   // Changes that wait for a lease or a merge must not block a segment that has requests.
-  const bool has_room_for_stuck = active_count_ < kMaxChangeCount + kMaxStuckChangeCount;
+  const bool has_room_for_stuck = active_count_ < GetMaxChangeCount() + kMaxStuckChangeCount;
   std::vector<SegmentId> batch;
   if (has_room_for_stuck) TakeSegments(stuck_, batch_size / 2, batch);
   if (HasRoomForBatch() && !context_.pacer.HasLaggingNode(context_.GetTime() - kMaxPacingSilence)) {
@@ -139,7 +148,12 @@ void SegmentScheduler::ReconcileBatch() {
     TakeSegments(deferrable_, batch_size, batch);
     ContinueSweep(batch_size, batch);
   }
-  reconcile_segments_(std::move(batch));
+  if (const size_t count = batch.size(); count != 0) {
+    reconcile_segments_(std::move(batch));
+    const bool is_serial = std::exchange(serial_count_, 0) > kMinBatchSize / 2;
+    parallel_batch_size_ =
+        is_serial ? 0 : std::max(count, is_backlogged_ ? parallel_batch_size_ : 0);
+  }
   is_backlogged_ =
       !store_queue_.empty() || !stuck_.IsEmpty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
   // An owner hands each view to the servers that it needs, and a seal sends the view first.

@@ -51,6 +51,8 @@ class SegmentScheduler {
   // A probe counts against the limit of changes. Returns false if the segment has one already.
   bool BeginProbe(SegmentId id);
   void EndProbe(SegmentId id);
+  // For a segment that is planned or sealed on the leader's own thread.
+  void CountSerialWork() { ++serial_count_; }
   // Must follow the end of a change or a probe.
   void ResumeBatches();
 
@@ -67,6 +69,7 @@ class SegmentScheduler {
   void ExpandMarkedStores(size_t max_count);
   void ScheduleBatch(Duration delay);
   size_t GetBatchSize() const;
+  size_t GetMaxChangeCount() const;
   bool HasRoomForBatch() const;
   void ReconcileBatch();
   // Adds the next unsettled segments to `batch`, until it has `max_size`.
@@ -83,6 +86,10 @@ class SegmentScheduler {
   SegmentQueue stuck_;
   SegmentQueue urgent_;
   SegmentQueue deferrable_;
+  // Since the last batch.
+  size_t serial_count_ = 0;
+  // The largest batch of this backlog since the last one with much serial work.
+  size_t parallel_batch_size_ = 0;
   bool is_backlogged_ = false;
   SegmentSet unsettled_;
   SegmentSet changing_;
