@@ -182,6 +182,27 @@ TEST_F(TlsStreamTest, CompletesABurstOfHandshakes) {
   EXPECT_EQ(servers.size(), clients.size());
 }
 
+TEST_F(TlsStreamTest, WorkersCompleteABurstBesideRefusedAndDestroyedStreams) {
+  server_network.AddHandshakeWorkers(3);
+  const std::string second_address = address + "2";
+  listener = *server_network.Listen(second_address, [this](std::unique_ptr<Stream> stream) {
+    servers.emplace_back(std::move(stream));
+  });
+  TlsNetwork foreign_network(*loop, CreateContext(Credential::CreateAuthority(), "admin"));
+  RecordingStream abandoned(client_network.Connect(second_address));
+  WaitForServer().stream.reset();
+  RecordingStream foreign(foreign_network.Connect(second_address));
+  std::deque<RecordingStream> clients;
+  for (int index = 0; index < 50; ++index) {
+    clients.emplace_back(client_network.Connect(second_address)).stream->Write(AsBytes("x"));
+  }
+  RunUntil([&] {
+    return std::ranges::count(servers, "x", &RecordingStream::received) == 50 &&
+           foreign.IsClosed() && abandoned.IsClosed();
+  });
+  EXPECT_EQ(foreign.close_status.code(), StatusCode::kUnauthenticated);
+}
+
 TEST_F(TlsStreamTest, FinishesFewHandshakesPerIterationWhenAllClientsAnswerAtOnce) {
   constexpr ptrdiff_t kClientCount = 60;
   std::deque<RecordingStream> clients;
