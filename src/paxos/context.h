@@ -11,6 +11,8 @@
 
 namespace petal::paxos {
 
+inline constexpr Duration kBusyTimePerStateByte = 12ns;
+
 // An acceptor takes no entry further than this beyond its chosen slot.
 inline constexpr uint64_t kMaxUnchosenSlots = 1024;
 // A member that lags by no more than this may be promoted or elected.
@@ -40,6 +42,10 @@ struct Context {
   uint64_t GenerateNonce() const { return loop.GetRandom() | 1; }
   uint64_t ToTicks(Duration duration) const;
   uint64_t GetTimeoutTicks() const { return ToTicks(options.election_timeout); }
+  // A leader's loop iterations grow with the state, so this much of its silence does not count.
+  uint64_t GetBusyLeaderTicks() const {
+    return kBusyTimePerStateByte * snapshot_bytes / options.heartbeat_interval;
+  }
   // A commit has lasted for several election timeouts, so this member casts no vote on entries.
   bool IsStorageStalled() const { return store.GetCommitTicks() >= GetStallTicks(); }
   uint64_t GetStallTicks() const { return 6 * GetTimeoutTicks(); }
@@ -60,6 +66,8 @@ struct Context {
   LogStore store;
   // The configuration that governs the slot after the chosen slot. Written by the Learner.
   Configuration configuration;
+  // The size of the latest snapshot.
+  int64_t snapshot_bytes = 0;
   // Written by the BootVerifier.
   bool is_verified = false;
   // Whether this member runs phase 2. Written by the Leader.

@@ -20,6 +20,7 @@ void Election::ObservePeer(const Header& header) {
   if (!header.is_leader() || header.promised() < context_.GetPromised()) return;
   leader_address_ = header.address();
   leader_silent_ticks_ = 0;
+  ignored_ticks_ = context_.GetBusyLeaderTicks();
   is_leader_suspected_ = false;
   failed_candidacy_count_ = 0;
   RestartTimeout();
@@ -47,6 +48,10 @@ void Election::HandlePeerExit(const std::string& address) {
 
 void Election::HandleTick() {
   if (context_.is_leading) return RestartTimeout();
+  if (!leader_address_.empty() && ignored_ticks_ > 0) {
+    --ignored_ticks_;
+    return;
+  }
   if (++leader_silent_ticks_ > context_.GetTimeoutTicks()) leader_address_.clear();
   if (is_leader_suspected_ && !leader_address_.empty() &&
       3 * leader_silent_ticks_ > 2 * context_.GetTimeoutTicks()) {

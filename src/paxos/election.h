@@ -45,6 +45,8 @@ class Election {
   Context& context_;
   Leader& leader_;
   std::string leader_address_;
+  // What is left of Context::GetBusyLeaderTicks.
+  uint64_t ignored_ticks_ = 0;
   uint64_t leader_silent_ticks_ = 0;
   // A client has reported the leader as silent since its last message.
   bool is_leader_suspected_ = false;

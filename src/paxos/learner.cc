@@ -43,6 +43,7 @@ Status Learner::Recover(std::string snapshot) {
   }
   RestoreSnapshot(parsed);
   snapshot_ = MakeSnapshotFile(std::move(snapshot), parsed.slot());
+  context_.snapshot_bytes = std::ssize(*snapshot_.bytes);
   for (uint64_t slot = parsed.slot() + 1; slot <= context_.GetChosenSlot(); ++slot) {
     const Entry* entry = context_.store.FindEntry(slot);
     if (entry == nullptr) {
@@ -60,8 +61,7 @@ std::vector<std::string> Learner::ChooseNextEntry() {
   context_.store.EditState().set_chosen_slot(entry->slot());
   std::vector<std::string> results = ApplyValue(entry->value());
   // The intervals grow with the state, so that snapshots cost each command a bounded time.
-  const uint64_t scale =
-      1 + (snapshot_.bytes ? snapshot_.bytes->size() / kSnapshotBytesPerInterval : 0);
+  const uint64_t scale = 1 + context_.snapshot_bytes / kSnapshotBytesPerInterval;
   if (!is_saving_ && (command_count_ >= scale * context_.options.snapshot_interval ||
                       command_bytes_ >= scale * kMaxBytesBetweenSnapshots)) {
     TakeSnapshot(context_.configuration);
@@ -134,6 +134,7 @@ void Learner::FinishSave(SnapshotFile file) {
   // The entries since the previous snapshot stay, for peers that lag a little.
   context_.store.Compact(snapshot_.slot);
   snapshot_ = std::move(file);
+  context_.snapshot_bytes = std::ssize(*snapshot_.bytes);
   if (context_.HasGroup() && snapshot_.slot <= context_.GetChosenSlot()) return;
   if (context_.HasGroup()) MarkCovered("paxos.snapshot_installed");
   Snapshot snapshot;
