@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <bit>
 #include <optional>
@@ -20,18 +21,25 @@ class SegmentSet {
     return word != words_.end() && (word->second & GetBit(id)) != 0;
   }
 
-  void Insert(SegmentId id) { words_[GetKey(id)] |= GetBit(id); }
+  void Insert(SegmentId id) {
+    uint64_t& word = words_[GetKey(id)];
+    if (word == 0) keys_.insert(GetKey(id));
+    word |= GetBit(id);
+  }
 
   void Erase(SegmentId id) {
     const auto word = words_.find(GetKey(id));
     if (word == words_.end()) return;
     word->second &= ~GetBit(id);
-    if (word->second == 0) words_.erase(word);
+    if (word->second != 0) return;
+    keys_.erase(word->first);
+    words_.erase(word);
   }
 
   // Returns the first segment that is not below `start`.
   std::optional<SegmentId> FindFrom(SegmentId start) const {
-    for (auto word = words_.lower_bound(GetKey(start)); word != words_.end(); ++word) {
+    for (auto key = keys_.lower_bound(GetKey(start)); key != keys_.end(); ++key) {
+      const auto word = words_.find(*key);
       const uint64_t skipped = word->first == GetKey(start) ? GetBit(start) - 1 : 0;
       const uint64_t bits = word->second & ~skipped;
       if (bits == 0) continue;
@@ -54,7 +62,8 @@ class SegmentSet {
   static uint64_t GetBit(SegmentId id) { return uint64_t{1} << id.index % kWordBits; }
 
   // No value is 0.
-  absl::btree_map<uint64_t, uint64_t> words_;
+  absl::flat_hash_map<uint64_t, uint64_t> words_;
+  absl::btree_set<uint64_t> keys_;
 };
 
 }  // namespace petal
