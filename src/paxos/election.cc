@@ -49,7 +49,8 @@ void Election::HandlePeerExit(const std::string& address) {
 void Election::HandleTick() {
   if (context_.is_leading) return RestartTimeout();
   if (!leader_address_.empty() && ignored_ticks_ > 0) {
-    --ignored_ticks_;
+    if (--ignored_ticks_ + kSuspicionTicks <= context_.GetBusyLeaderTicks())
+      context_.SendMessage(leader_address_, {});
     return;
   }
   if (++leader_silent_ticks_ > context_.GetTimeoutTicks()) leader_address_.clear();

@@ -31,6 +31,22 @@ TEST_F(ElectionTest, ReplacesASilentLeader) {
   EXPECT_LT(MeasureWorstFailover(CrashKind::kPowerLoss), 750ms);
 }
 
+TEST_F(ElectionTest, WaitsLongerOnlyForASilentLeaderWithALargeState) {
+  StartGroup(3);
+  for (int count = 0; count < 66; ++count) {
+    ASSERT_TRUE(Propose(GetLeader(), std::to_string(count) + std::string(512 * kKiB, 'x')).ok());
+  }
+  RunFor(1s);
+  const auto has_leader = [&] { return group_->FindLeader() != nullptr; };
+  TestNode& first_leader = GetLeader();
+  first_leader.Crash(CrashKind::kPowerLoss);
+  EXPECT_GT(MeasureTimeUntil(has_leader), 700ms);
+  first_leader.Start();
+  RunFor(2s);
+  GetLeader().Crash(CrashKind::kKill);
+  EXPECT_LT(MeasureTimeUntil(has_leader), 300ms);
+}
+
 TEST_F(ElectionTest, ReplacesAnExitedLeaderEarly) {
   StartGroup(5);
   EXPECT_LT(MeasureWorstFailover(CrashKind::kKill), 200ms);
