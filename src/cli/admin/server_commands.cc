@@ -101,8 +101,8 @@ StatusOr<pb::ServerInfo> SelectDevice(pb::ServerInfo server, const std::string& 
   }
   pb::DeviceInfo device = std::move(*match);
   devices.Clear();
-  *devices.Add() = std::move(device);
   server.set_state(device.state());
+  *devices.Add() = std::move(device);
   return server;
 }
 
@@ -171,14 +171,8 @@ Status RunDrain(const GlobalOptions& global, const pb::AdminRequest::DrainDevice
   return absl::OkStatus();
 }
 
-// An empty value, as of an unset shell variable, must not select the whole server.
 void AddDeviceOption(AdminCommand& command, std::string& label, const std::string& description) {
-  command.GetApp()
-      .add_option("--device", label, description)
-      ->type_name("PATH")
-      ->check([](const std::string& text) {
-        return text.empty() ? "the path is empty" : CheckPrintableName(text);
-      });
+  command.GetApp().add_option("--device", label, description)->type_name("PATH");
 }
 
 void AddListCommand(CommandLine& command_line, CLI::App& group) {
