@@ -34,6 +34,11 @@ that the segment then moves to. The leader uses the blocks that a store has rest
 threshold of 64 is a choice and not a measurement. A failing drive counts like an expelled one, so it uses the reserve and
 leaves the usable capacity alone. An operator's drain lowers it.
 
+## An enlarged device
+
+The parity blocks of the log are at the end of the device. Moving them would need a recovery that can tell old parity from new. They stay instead, as
+used blocks of the data area, so growth only rewrites the superblocks. The ring keeps its size, and a larger log overflows into the data area.
+
 ## Maintenance
 
 It reuses the handover of an orderly stop, and the hold of a mass failure. Keeping the server out until the end would be simpler, but

@@ -16,6 +16,7 @@
 #include "blockstore/space/defragmenter.h"
 #include "blockstore/space/discarder.h"
 #include "blockstore/space/space_manager.h"
+#include "blockstore/store_grower.h"
 #include "blockstore/superblock.h"
 
 namespace petal {
@@ -115,6 +116,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     if (!defragmenter_)
       defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
+  void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
     return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
   }
@@ -469,6 +471,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
   Discarder discarder_;
+  StoreGrower grower_{{loop_, hang_detector_}, *store_, log_, space_};
   MetadataScrubber metadata_scrubber_;
 };
 

@@ -131,6 +131,9 @@ class BlockStore {
   // The bytes that it has moved since the store was opened.
   virtual uint64_t GetDefragmentedBytes() const = 0;
 
+  // If the device has been enlarged, adds its new space in the background. Needs format version 3.
+  virtual void StartGrowth() = 0;
+
   // Verifies in the background the metadata that the next Open would read, and replaces what is
   // damaged. Does nothing while IsScrubbingMetadata, which lasts until the repairs are durable.
   virtual void StartMetadataScrub() = 0;

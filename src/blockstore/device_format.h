@@ -71,10 +71,22 @@ struct Superblock {
   uint64_t parity_stride = 0;
   // They are free space, unless the last commit names a position in them.
   IntentRings intent_rings;
+  // Not 0 once the store has grown: its first `block_count`, where the parity blocks still begin.
+  uint64_t parity_location = 0;
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {
-    return parity_block_count == 0 ? 0 : parity_block_count + 1;
+    return parity_block_count == 0 ? 0 : parity_block_count - CountInnerParityBlocks() + 1;
+  }
+  uint64_t GetFirstParityLocation() const {
+    return parity_location != 0 ? parity_location : block_count;
+  }
+  // The parity blocks that lie in the data area of a store that has grown.
+  uint64_t CountInnerParityBlocks() const { return parity_location != 0 ? parity_block_count : 0; }
+  void Grow(uint64_t new_block_count) {
+    version = kMaxFormatVersion;
+    parity_location = GetFirstParityLocation();
+    block_count = new_block_count;
   }
   uint64_t CountNeededParityBlocks() const {
     return DivideRoundingUp(log_block_count, kParityGroupSize) + 1;

@@ -79,7 +79,8 @@ Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& heade
   if (superblock.block_count > kMaxBlockCount ||
       superblock.block_count < kMinDeviceSize / kBlockSize || superblock.log_block_count == 0 ||
       superblock.log_block_count > superblock.block_count / 2 ||
-      superblock.parity_block_count > kMaxBlockCount - superblock.block_count) {
+      superblock.parity_block_count > kMaxBlockCount - superblock.block_count ||
+      superblock.parity_location > superblock.block_count) {
     return absl::DataLossError("the superblock describes an invalid layout");
   }
   const uint64_t store_size =
@@ -146,6 +147,13 @@ Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io, std::optional<Location>& 
     PETAL_CO_RETURN_IF_ERROR(ValidateSuperblock(*copy, header, io.device.GetSize()));
     if (superblock.has_value() && superblock->uuid != copy->uuid) {
       co_return absl::DataLossError("the superblocks belong to different stores");
+    }
+    if (superblock && copy->block_count != superblock->block_count) {
+      // The store was growing, and the copy with the earlier size must not be used again.
+      const bool is_larger = copy->block_count > superblock->block_count;
+      damaged_location = is_larger ? i - 1 : i;
+      if (is_larger) superblock = copy;
+      continue;
     }
     // The rings of an earlier generation would hide the frames of the present one.
     if (!superblock || copy->intent_rings.generation >= superblock->intent_rings.generation) {

@@ -133,6 +133,7 @@ void LocalStore::Sweep(Epoch epoch) {
   if (!GetHealth().ok()) return;
   properties_.RaiseHighestEpoch(epoch);
   GetMonitor().StartIdleRead();
+  if (epoch != 0 && context_.node.feature_level >= kFeatureLevelV06) GetBlocks().StartGrowth();
   auto& mismatched = *properties_.GetScrubState().mutable_mismatched_segments();
   const auto is_dropped = [&](const pb::SegmentId& segment) {
     return epoch != 0 && FindReplica(Decode(segment)) == nullptr;
@@ -196,6 +197,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_id(GetId());
   message.set_commit_counter(GetBlocks().GetCommitCounter());
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
+  message.set_capacity_bytes(GetBlocks().GetUsage().capacity_bytes);
   // A bulk change causes many heartbeats a second, and few of them may visit every replica.
   const Time now = context_.node.loop.GetTime();
   if (includes_disk_usage || now >= next_scan_time_) ScanReplicas();

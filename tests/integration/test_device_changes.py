@@ -77,6 +77,26 @@ def test_device_is_replaced_without_a_restart(new_cluster: LocalCluster, copy_co
         assert set(list_devices(cluster)) == {"data/device-0", "data/device-1", new_label}
 
 
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_enlarged_devices_take_more_data(new_cluster: LocalCluster, copy_count: int) -> None:
+    cluster = new_cluster
+    cluster.create("--device-size", "32M", "--copies", copy_count, "--metadata-servers", 1)
+    uri = cluster.create_attached_disk("large", 64 * MIB)
+    with VerifiedLoad([cluster.create_attached_disk("vm", DISK_SIZE)]) as load:
+        load.wait_for_progress()
+        for path in cluster.directory.glob("storage-*/data/device-0"):
+            os.truncate(path, DEVICE_SIZE)
+        wait_until(lambda: cluster.run_json("status")["usable_bytes"] > 100 * MIB,
+                   "the usable capacity grows")
+        for offset in (0, 32 * MIB):
+            write_pattern(uri, seed=offset, offset=offset, length=32 * MIB)
+        cluster.stop_node(NODE)
+        cluster.manage("start-node", NODE)
+        wait_for_no_problems(cluster)
+    assert cluster.scrub_disk("large")["verified_bytes"] == copy_count * 64 * MIB
+    assert has_pattern(uri, seed=0, length=32 * MIB)
+
+
 def test_device_with_data_is_refused_and_unchanged(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     create_cluster(cluster, 2)

@@ -52,7 +52,7 @@ std::optional<Location> LogLayout::GetParityLocation(uint64_t log_block_index) c
       GetStripeStart(log_block_index) / kParityGroupSize + log_block_index % GetParityStride();
   if (!parity_locations_.empty()) return parity_locations_[group_index % parity_locations_.size()];
   if (superblock_.parity_block_count == 0) return std::nullopt;
-  return superblock_.block_count + group_index % superblock_.parity_block_count;
+  return superblock_.GetFirstParityLocation() + group_index % superblock_.parity_block_count;
 }
 
 Extent LogLayout::GetExtent(uint64_t log_block_index, uint64_t max_count) const {

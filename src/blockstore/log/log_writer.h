@@ -73,6 +73,15 @@ class LogWriter {
   void UpgradeFormat(uint32_t version = kFormatVersion);
   // Writes the copy at `location` with the open batch or its confirmation.
   void RewriteSuperblock(Location location);
+  // Rewrites both with the new size.
+  void GrowSuperblocks(uint64_t block_count) {
+    superblock_.Grow(block_count);
+    for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
+  }
+  // Returns whether a rewrite is not yet in a sealed batch.
+  bool NeedsSuperblockWrite() const {
+    return std::ranges::count(needs_superblock_write_, true) != 0;
+  }
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
   void AppendRecord(ByteSpan record);

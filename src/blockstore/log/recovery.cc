@@ -272,6 +272,10 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
     const IndexEntry entry = {block.location};
     builders[0].AddUsed({&entry, 1});
   }
+  for (uint64_t index = 0; index < superblock.CountInnerParityBlocks(); ++index) {
+    const IndexEntry entry = {static_cast<Location>(superblock.parity_location + index)};
+    builders[0].AddUsed({&entry, 1});
+  }
   for (size_t i = 1; i < thread_count; ++i) builders[0].Merge(builders[i]);
   return std::move(builders[0]).Finish();
 }

@@ -37,7 +37,7 @@ struct RecoveredStore {
 
   uint64_t CountDataBlocks() const {
     return superblock.block_count - superblock.GetFirstDataLocation() -
-           parity_table.GetBlockCount();
+           superblock.CountInnerParityBlocks() - parity_table.GetBlockCount();
   }
 };
 

@@ -32,6 +32,8 @@ class BlockAllocator {
   const Allocation& Allocate(SegmentId segment, uint64_t first_block, uint32_t block_count,
                              uint64_t batch_number);
 
+  void AddBlocks(uint64_t block_count) { total_block_count_ += block_count; }
+
  private:
   void RecordWrite(uint32_t block_count, uint64_t batch_number);
   bool IsHalfFull() const { return free_space_.GetFreeCount() <= total_block_count_ / 2; }
@@ -41,7 +43,7 @@ class BlockAllocator {
   Extent ChooseExtent(uint32_t block_count) const;
 
   FreeSpaceMap& free_space_;
-  const uint64_t total_block_count_;
+  uint64_t total_block_count_;
   uint64_t batch_number_ = 0;
   uint64_t batch_write_count_ = 0;
   uint32_t batch_block_count_ = 0;

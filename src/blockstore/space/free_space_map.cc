@@ -54,6 +54,26 @@ FreeSpaceMap::FreeSpaceMap(std::vector<uint64_t> groups)
     states_[i] = groups_[i] == kEmptyGroup ? GroupState::kEmpty : GroupState::kUsed;
     levels_[0][i] = GetRunClasses(groups_[i]);
   }
+  BuildSummaries();
+}
+
+void FreeSpaceMap::Extend(Extent extent) {
+  groups_.resize(DivideRoundingUp(extent.GetEnd(), kGroupSize));
+  states_.resize(groups_.size());
+  levels_[0].resize(groups_.size());
+  free_count_ += extent.count;
+  for (size_t index = extent.location / kGroupSize; index < groups_.size(); ++index) {
+    const uint64_t begin = std::max<uint64_t>(extent.location, index * kGroupSize);
+    const uint64_t end = std::min(extent.GetEnd(), (index + 1) * kGroupSize);
+    groups_[index] |= MakeBits(begin % kGroupSize, end - begin);
+    if (groups_[index] == kEmptyGroup) states_[index] = GroupState::kEmpty;
+    levels_[0][index] = GetRunClasses(groups_[index]);
+  }
+  BuildSummaries();
+}
+
+void FreeSpaceMap::BuildSummaries() {
+  levels_.resize(1);
   for (size_t level = 0; levels_[level].size() > 1; ++level) {
     const size_t parent_count = DivideRoundingUp(levels_[level].size(), kFanOut);
     levels_[level].resize(parent_count * kFanOut);

@@ -45,6 +45,8 @@ class FreeSpaceMap {
   // `extent` must be free, and `location` must not be.
   void Take(Extent extent);
   void Free(Location location);
+  // Adds the free `extent`, which lies beyond all earlier locations.
+  void Extend(Extent extent);
 
   // Marks the empty groups that have not been discarded since their last use. Take ends that state.
   void MarkEmptyGroupsUnused();
@@ -67,6 +69,8 @@ class FreeSpaceMap {
   size_t FindOutermostGroup(int direction, ClassMask classes = UINT16_MAX) const;
   Extent FindRunOfClass(int length_class) const;
   void UpdateSummaries(size_t group_index);
+  // Rebuilds the levels above 0.
+  void BuildSummaries();
   ClassMask CombineChildren(size_t level, size_t parent_index) const;
 
   std::vector<uint64_t> groups_;  // A bit for each free block.

@@ -38,6 +38,13 @@ SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, uint64
       capacity_block_count_(total_block_count_ - CountOverwriteReserve(total_block_count_)),
       log_reservation_(state, log, superblock.GetLogCapacity()) {}
 
+void SpaceManager::AddLocations(Extent extent) {
+  free_space_.Extend(extent);
+  allocator_.AddBlocks(extent.count);
+  total_block_count_ += extent.count;
+  capacity_block_count_ = total_block_count_ - CountOverwriteReserve(total_block_count_);
+}
+
 StoreUsage SpaceManager::GetUsage() const {
   const uint64_t reserved_count = state_.GetReservedBlockCount();
   const uint64_t log_overflow_bytes = log_reservation_.GetBlockCount() * kBlockSize;

@@ -25,6 +25,9 @@ class SpaceManager {
                const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
                const BlockReader& reader, IndexPager& pager, uint64_t max_pending_bytes);
 
+  // Appends the free `extent` to the data area.
+  void AddLocations(Extent extent);
+
   StoreUsage GetUsage() const;
   bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }
   // The memory of the free space map and the allocator.
@@ -95,9 +98,9 @@ class SpaceManager {
   const BlockReader& reader_;
   IndexPager& pager_;
   const uint64_t max_pending_bytes_;
-  const uint64_t total_block_count_;
+  uint64_t total_block_count_;
   // Leaves enough of the total for an overwrite on a full device.
-  const uint64_t capacity_block_count_;
+  uint64_t capacity_block_count_;
   LogReservation log_reservation_;
   uint64_t max_change_log_bytes_ = UINT64_MAX;
   uint64_t next_overflow_location_ = 0;  // Location 0 is never free.

@@ -351,6 +351,10 @@ void RecordCounters(GlobalState& state, const pb::Command::Counters& command) {
     if (record.incarnation() != counters.incarnation()) continue;
     record.set_commit_counter(std::max(record.commit_counter(), counters.commit_counter()));
     record.set_repair_bytes(std::max(record.repair_bytes(), counters.repair_bytes()));
+    if (counters.capacity_bytes() > record.capacity_bytes()) {
+      record.set_capacity_bytes(counters.capacity_bytes());
+      state.PutStore(pb::StoreRecord(record));
+    }
     // A proof of the state must notice that this witness is missing.
     if (record.is_replaced() && !state.HoldsData(record.id()) && state.unproven_epoch == 0) {
       state.RemoveStore(record.id(), /*may_return=*/!IsStoreDraining(record));

@@ -80,7 +80,11 @@ class UringDevice final : public Device {
     flock(file_.Get(), LOCK_UN);
   }
 
-  uint64_t GetSize() const override { return size_; }
+  uint64_t GetSize() const override {
+    const off_t size = lseek(file_.Get(), 0, SEEK_END);
+    if (size > 0) size_ = std::max(size_, static_cast<uint64_t>(size) / kBlockSize * kBlockSize);
+    return size_;
+  }
 
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
     StartRequest(Type::kRead, offset, buffer, std::move(on_done));
@@ -239,7 +243,8 @@ class UringDevice final : public Device {
   Ring& ring_;
   std::string path_;
   FileDescriptor file_;
-  uint64_t size_;
+  // The device may be enlarged while it is open.
+  mutable uint64_t size_;
   bool is_in_memory_;
   SyncSupport sync_support_;
   int fast_flush_count_ = 0;

@@ -65,6 +65,7 @@ class SimulatedDrive {
   bool IsOpen() const { return open_device_ != nullptr; }
 
   uint64_t GetSize() const { return size_; }
+  void Enlarge(uint64_t byte_count) { size_ += byte_count; }
   DriveOptions& GetOptions() { return options_; }
   const DriveCounters& GetCounters() const { return counters_; }
 
@@ -140,7 +141,7 @@ class SimulatedDrive {
   Simulation& simulation_;
   Random& random_;
   EventLoop& loop_;
-  const uint64_t size_;
+  uint64_t size_;
   DriveOptions options_;
   DriveCounters counters_;
   std::function<void(ByteSpan)> on_durable_ = [](ByteSpan) {};

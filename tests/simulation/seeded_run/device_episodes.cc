@@ -45,6 +45,7 @@ Status RunDeviceReplacement(Run& run) {
   const std::string new_label = node.InsertDrive(drive.GetSize());
   PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("add_device", format_fields(new_label)).status());
   PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("drain_device", fields).status());
+  if (run.random.DrawChance(0.5)) node.GetDrives().front()->Enlarge(8 * kMiB);
   run.RunRandomFaults(run.random.DrawBelow(10));
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   run.StartLoad();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/parse.h"
 #include "metadata/commands/device_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/leader/admin/removal_checks.h"
@@ -18,6 +19,8 @@ constexpr Duration kDeviceCheckInterval = 1s;
 constexpr Duration kDeviceCallTimeout = 30s;
 // A healthy drive damages a few blocks in its life.
 constexpr uint64_t kFailingBlockCount = 64;
+// The capacity also varies with the recovery records that a store keeps.
+constexpr uint64_t kMinRecordedGrowth = kMiB;
 
 Task<Status> CallThread(Channel& channel, const pb::Request& request) {
   const CallResult result = co_await channel.Call(request, kDeviceCallTimeout);
@@ -115,6 +118,11 @@ Task<Status> DeviceService::AdmitRemoval(StoreId id) {
   const std::string name = state.GetServerOf(id).name();
   if (!monitor_.IsDown(id)) {
     if (IsStoreDraining(device) && !state.HoldsData(id)) co_return absl::OkStatus();
+    // A drained device takes a spare for which no other is available.
+    if (IsStoreDraining(device) && !state.placement.store_slot_counts.contains(id)) {
+      co_return absl::UnavailableError(fmt::format(
+          "device {} of {} still holds replicas; check `petal status`", device.label(), name));
+    }
     if (!monitor_.IsUp(id)) co_return monitor_.CheckKnowsAllStores();
     co_return absl::FailedPreconditionError(
         fmt::format("device {0} of {1} is in use; run `petal server drain {1} --device {0}` first",
@@ -186,11 +194,34 @@ std::vector<pb::AdminRequest> DeviceService::ListAutomaticRequests() const {
   return requests;
 }
 
+Task<> DeviceService::RecordEnlargedDevices() {
+  pb::Command command;
+  for (const auto& [id, store] : context_.state.stores) {
+    const StoreCounters::Counters reported = context_.counters.Get(id);
+    if (reported.incarnation != store.record.incarnation() ||
+        reported.capacity_bytes < store.record.capacity_bytes() + kMinRecordedGrowth) {
+      continue;
+    }
+    pb::Command::Counters::Store& counters = *command.mutable_counters()->add_stores();
+    counters.set_id(id);
+    counters.set_incarnation(reported.incarnation);
+    counters.set_capacity_bytes(reported.capacity_bytes);
+    command.add_events(fmt::format("device {} of {} has grown to {}", store.record.label(),
+                                   context_.state.GetServerOf(id).name(),
+                                   FormatSize(reported.capacity_bytes)));
+  }
+  if (!command.has_counters()) co_return;
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
+}
+
 Task<> DeviceService::Run() {
   while (true) {
     co_await Sleep(context_.node.loop, kDeviceCheckInterval);
     if (context_.state.feature_level < kFeatureLevelV06 || !context_.log.GetLog().IsProven())
       continue;
+    co_await RecordEnlargedDevices();
     std::vector<pb::AdminRequest> requests = ListAutomaticRequests();
     for (pb::AdminRequest& request : requests) {
       request.set_idempotency_key(context_.node.loop.GetRandom());

@@ -8,7 +8,8 @@
 namespace petal {
 
 // Adds, drains and removes single devices of running servers. Without a request, it drains the
-// devices that are failing, and removes those that their servers no longer have.
+// devices that are failing, removes those that their servers no longer have, and records the
+// capacity of those that have grown.
 class DeviceService {
  public:
   DeviceService(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
@@ -29,6 +30,7 @@ class DeviceService {
 
  private:
   Task<> Run();
+  Task<> RecordEnlargedDevices();
   // Returns the drain_device and remove_server requests that the leader makes itself.
   std::vector<pb::AdminRequest> ListAutomaticRequests() const;
   Task<Status> AdmitRemoval(StoreId id);

@@ -29,7 +29,8 @@ void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat,
               heartbeat.repair_bytes(),
               heartbeat.utilization(),
               heartbeat.has_repair_headroom(),
-              heartbeat.restored_block_count()};
+              heartbeat.restored_block_count(),
+              heartbeat.capacity_bytes()};
   PlacementStore& planned = placement.stores.at(heartbeat.id());
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
   if (!heartbeat.includes_disk_usages()) return;

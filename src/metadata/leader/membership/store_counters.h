@@ -21,6 +21,7 @@ class StoreCounters {
     double utilization = 0;
     bool has_repair_headroom = false;
     uint64_t restored_block_count = 0;
+    uint64_t capacity_bytes = 0;
   };
 
   Counters Get(StoreId store) const {
