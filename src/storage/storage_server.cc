@@ -84,7 +84,7 @@ class StorageNode final : public StorageServer,
   StatusOr<LocalStore*> AddStore(StorageDevice device) override {
     if (is_stopping_) return absl::UnavailableError("the server is stopping");
     LocalStore& store = stores_.AddStore(std::move(device));
-    if (const Status status = store.BeginBoot(); !status.ok()) {
+    if (Status status = store.BeginBoot(); !status.ok()) {
       stores_.RetireStore(store);
       return status;
     }

@@ -71,7 +71,7 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
   GlobalOptions attempt = global;
   attempt.timeout = 1s;
   while (true) {
-    const Status status = SendAdminRequest(attempt, request).status();
+    Status status = SendAdminRequest(attempt, request).status();
     if (status.ok()) return true;
     if (!absl::IsDeadlineExceeded(status)) return status;
     const StatusOr<pb::ServerInfo> server = FetchServer(global, name);
