@@ -21,6 +21,7 @@ each defect.
 - [Clones: whiteouts, and a flatten that rewrites every layer](clones.md)
 - [Copies that consist of several replicas](joint-copies.md)
 - [Data-block space: a reserve for one server](space-reserve.md)
+- [Making the usable capacity true](true-usable-capacity.md)
 - [Defects of 0.4.0 that unreleased work revealed](defects-from-unreleased-work.md)
 - [Design review](design-review.md)
 - [Detecting failures](failure-detection.md)
@@ -75,6 +76,7 @@ each defect.
 - [What the kernel alone costs](kernel-floor.md)
 - [What the simulator checks, and when](simulator-checks.md)
 - [When to start re-mirroring a server that is down](early-remirroring.md)
+- [Changing devices online, and maintenance](online-device-changes.md)
 - [Where new blocks go on a full device](block-allocation.md)
 - [Where the documents contradicted each other or the brief](promises-against-documents.md)
 - [Where the third copy goes](third-homes.md)
