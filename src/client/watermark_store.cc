@@ -20,7 +20,8 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
     pb::SegmentWatermark& message = *messages.Add();
     EncodeInto(SegmentId{disk, index}, *message.mutable_segment());
     EncodeInto(version, *message.mutable_version());
-    EncodeInto(stored[index].LoadBase(), *message.mutable_base());
+    if (const Version base = stored[index].LoadBase(); base != Version())
+      EncodeInto(base, *message.mutable_base());
     message.set_is_final(is_final);
   }
 }

@@ -10,8 +10,8 @@ class HostWatermarksTest : public TemporaryDirectoryTest {
   static constexpr uint64_t kInstance = 7;
 
   HostWatermarks OpenStore() {
-    return HostWatermarks(
-        HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB));
+    return HostWatermarks(HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout,
+                                           256 * sizeof(StoredWatermark)));
   }
 };
 
