@@ -219,6 +219,34 @@ TEST_F(IntentLogTest, FramesReplaceAnUnreadableWriteBack) {
   ExpectCompleteRecovery();
 }
 
+TEST_F(IntentLogTest, FramesStayUntilTheirWriteBackIsConfirmed) {
+  SimulatedDrive& drive = host.GetDrive();
+  drive.SetNativeDurableWrite(true);
+  drive.GetOptions() = {.min_latency = 100us, .max_latency = 100us};
+  for (int i = 0; i < 8; ++i) WriteNextValue();
+  const uint64_t damaged_value = last_value;
+  // The write-back at half of the ring has begun, and its confirmation takes 1 s.
+  const uint64_t write_count = drive.GetCounters().write_count;
+  while (drive.GetCounters().write_count == write_count + 2 * (last_value - damaged_value)) {
+    SubmitNextValue();
+    host.GetSimulation().RunFor(10us);
+    drive.GetOptions().added_write_latency = 1s;
+    host.GetSimulation().RunFor(200us);
+    drive.GetOptions().added_write_latency = 0s;
+  }
+  for (uint64_t counter = 0; counter != GetStore().GetCommitCounter();) {
+    counter = GetStore().GetCommitCounter();
+    SubmitNextValue();
+    host.GetSimulation().RunFor(200us);
+  }
+  drive.FlipBit(FindOffset(damaged_value));
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_GT(GetCoverageCounts()["blockstore.torn_batch_dropped"], 0);
+  EXPECT_FALSE(GetStore().MayLackCommits());
+  EXPECT_EQ(ReadValue(damaged_value % kBlockCount), damaged_value);
+  EXPECT_EQ(ReadValue((last_value - 1) % kBlockCount), last_value - 1);
+}
+
 TEST_F(IntentLogTest, PossibleLossIsReportedUntilThePropertiesRecordIt) {
   ASSERT_NO_FATAL_FAILURE(DestroyLastFrame());
   const auto expect_report = [this] { EXPECT_TRUE(GetStore().MayLackCommits()); };
