@@ -47,20 +47,49 @@ def erase_rings(device: Path, ring_indexes: list[int]) -> None:
             file.write(bytes(count * BLOCK_SIZE))
 
 
-@pytest.mark.parametrize("erased_rings", [[0], [0, 1]])
-def test_site_serves_after_a_power_loss_with_erased_rings(new_cluster: LocalCluster,
-                                                          erased_rings: list[int]) -> None:
-    cluster = new_cluster
+def lose_power_and_rings(cluster: LocalCluster, ring_indexes_by_server: list[list[int]]) -> bytes:
+    """Creates the cluster with the disk "vm", stops it, and returns the acknowledged data."""
     cluster.create("--device-size", "128M", server_count=len(SERVERS))
     wait_until(lambda: cluster.run_json("status")["feature_level"] >= 3, "the level is raised")
     data = write_until_a_frame_is_last(cluster, cluster.create_attached_disk("vm", "8M"))
     power_off(cluster, *cluster.list_nodes())
-    erase_rings(get_device_path(cluster, "storage-0"), erased_rings)
-    erase_rings(get_device_path(cluster, "storage-1"), [1])
+    for server, ring_indexes in zip(SERVERS, ring_indexes_by_server):
+        erase_rings(get_device_path(cluster, server), ring_indexes)
+    return data
+
+
+def read_written_range(cluster: LocalCluster) -> bytes:
+    read = send_read(open_nbd(cluster.attach_disk("vm")), 0, BLOCK_COUNT * BLOCK_SIZE)
+    assert read.wait_for_reply()
+    return read.get_data()
+
+
+@pytest.mark.parametrize("erased_rings", [[0], [0, 1]])
+def test_site_serves_after_a_power_loss_with_erased_rings(new_cluster: LocalCluster,
+                                                          erased_rings: list[int]) -> None:
+    cluster = new_cluster
+    data = lose_power_and_rings(cluster, [erased_rings, [1]])
     cluster.manage("up")
     if len(erased_rings) == 2:
         cluster.wait_for_log("storage-0", "may have been acknowledged")
     cluster.wait_until_healthy()
     cluster.stop_node("storage-1")
-    read = send_read(open_nbd(cluster.attach_disk("vm")), 0, len(data))
-    assert read.wait_for_reply() and read.get_data() == data
+    assert read_written_range(cluster) == data
+
+
+def test_disk_waits_for_recovery_if_every_ring_is_erased(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    data = lose_power_and_rings(cluster, [[0, 1], [0, 1]])
+    for node in cluster.list_nodes():
+        cluster.manage("start-node", node)
+
+    def is_waiting() -> bool:
+        status = cluster.run_json("status")
+        return bool(status["health"] == "unavailable" and status["up_device_count"] == len(SERVERS))
+    wait_until(lambda: cluster.run("events").count("returned with older data") == len(SERVERS),
+               "both servers register as rolled back")
+    wait_until(is_waiting, "the disk is unavailable")
+    error = cluster.get_error("--timeout", 5, "disk", "detach", "vm", "--gateway", "gateway-0")
+    assert "the attachment is removed" in error
+    cluster.run("disk", "recover", "vm", "--accept-data-loss", "--gateway-stopped")
+    assert read_written_range(cluster)[-BLOCK_SIZE:] != data[-BLOCK_SIZE:]
