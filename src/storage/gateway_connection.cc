@@ -9,7 +9,6 @@
 #include "storage/replica/replica.h"
 #include "storage/replica/snapshot_requests.h"
 
-#include "base/prototype.h"
 namespace petal {
 namespace {
 
@@ -414,7 +413,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   LocalStore& store = *operation.store;
   pending_bytes_ -= operation.byte_count;
   const Time now = store.GetContext().node.loop.GetTime();
-  if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now + PROTOTYPE("LINGER_US") * 1us);
+  if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now);
   store.GetLoadMeter().EndRequest(now, operation.byte_count);
   StoreStatistics& statistics = store.GetStatistics();
   (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)

@@ -80,7 +80,7 @@ void IntentLog::WriteBlocks(uint32_t position, uint32_t count, uint64_t batch_nu
                       [this](const Status& status) { FinishOperation(status); });
   };
   write(GetRings().GetLocation(0, position), first);
-  if (!PROTOTYPE("ONE_RING")) write(GetRings().GetLocation(1, position + count - 1), second);
+  write(GetRings().GetLocation(1, position + count - 1), second);
 }
 
 void IntentLog::FinishOperation(const Status& status) {

@@ -7,7 +7,6 @@
 #include "blockstore/space/free_space_map.h"
 #include "runtime/device.h"
 
-#include "base/prototype.h"
 namespace petal::blockstore {
 
 // Takes two distant extents of up to `block_count` blocks from `free_space`. The result has no
@@ -31,7 +30,7 @@ class IntentLog {
   uint64_t GetHead() const { return head_; }
   uint32_t GetHeadPosition() const { return head_ % GetRings().block_count; }
   uint32_t GetFrameBlockLimit() const {
-    return std::min<uint32_t>(PROTOTYPE("FRAME_LIMIT") ? PROTOTYPE("FRAME_LIMIT") : kMaxFrameBlockCount, GetRings().block_count / 4);
+    return std::min(kMaxFrameBlockCount, GetRings().block_count / 4);
   }
   bool HasSpace(uint32_t block_count) const {
     return head_ + block_count - released_offset_ <= GetRings().block_count;

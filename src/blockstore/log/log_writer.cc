@@ -214,7 +214,7 @@ void LogWriter::AddWaiter(bool accepts_frame, StatusCallback on_done) {
 }
 
 void LogWriter::ScheduleSubmit() {
-  submit_timer_.StartIfIdle(waiters_.size() >= 6 ? Duration(PROTOTYPE("COMMIT_DELAY_US") * 1us) : Duration::zero(), [this] { SubmitWrites(); });
+  submit_timer_.StartIfIdle(Duration::zero(), [this] { SubmitWrites(); });
 }
 
 void LogWriter::SubmitWrites() {
