@@ -64,6 +64,7 @@ each defect.
 - [TLS and credentials](tls.md)
 - [The black-box checker's exemptions](blackbox-exemptions.md)
 - [The device requests of a lone commit](block-store-commit.md)
+- [Acknowledging a write after one device round](one-round-commit.md)
 - [The event loop and the NBD server](runtime.md)
 - [The formulas behind the timers of 0.4.0](timer-formulas.md)
 - [The leader at 1,000 servers](leader-scalability.md)
