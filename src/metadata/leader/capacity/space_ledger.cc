@@ -327,6 +327,7 @@ void SpaceLedger::LimitCapacityToReservations() {
 }
 
 const SpaceLedger::Totals& SpaceLedger::GetTotals() {
+  if (std::exchange(store_count_, state_.stores.size()) != state_.stores.size()) quota_expiry_ = {};
   UpdateQuota();
   return totals_;
 }

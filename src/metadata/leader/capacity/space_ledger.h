@@ -144,6 +144,8 @@ class SpaceLedger {
   bool is_outage_beyond_reserve_ = false;
   bool has_all_reports_ = false;
   Time quota_expiry_;
+  // At the last GetTotals, which must count a new device at once.
+  size_t store_count_ = 0;
   // The sum of the changes of data_bytes that were reported since quota_ was computed.
   double changed_bytes_ = 0;
   // Until then, a lower usable capacity than capacity_ does not apply.
