@@ -59,7 +59,7 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          space.overwritten_during_failure space.remirrored_when_full
          client.direct_parent_read client.fill client.whiteout
          metadata.move_slots metadata.rejoin_delayed metadata.substitute repair.delta_resumed)
-add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-30 --require-marks
+add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-100 --require-marks
          handover.issued_write handover.merged_request handover.deferred_request)
 set_tests_properties(simulator_seeds_handovers PROPERTIES ENVIRONMENT PETAL_TEST_HANDOVERS=1)
 # The rules that apply during an upgrade.
