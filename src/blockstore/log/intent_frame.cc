@@ -53,7 +53,8 @@ void EncodeSectors(const Superblock& superblock, uint32_t position, uint64_t bat
   SectorHeader header = {
       .count = static_cast<uint16_t>(DivideRoundingUp(payload.size(), kSectorPayloadSize)),
       .batch_number = batch_number};
-  for (; header.index < blocks.size() / kSectorSize; ++header.index) {
+  const auto sector_count = static_cast<uint16_t>(blocks.size() / kSectorSize);
+  for (; header.index < sector_count; ++header.index) {
     const MutableByteSpan sector = blocks.subspan(header.index * kSectorSize, kSectorSize);
     const ByteSpan part = payload.first(std::min(payload.size(), kSectorPayloadSize));
     payload = payload.subspan(part.size());
