@@ -135,14 +135,14 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
 
 bool IndexPager::UseLeafBlock(const LeafRead& read, ByteSpan block) {
   const LeafEntry& entry = read.entry;
-  std::optional<BlockRange> pages = writer_.FindSettledBlocks(read.segment, entry);
+  std::optional<BlockRange> needed = writer_.FindSettledBlocks(read.segment, entry);
   std::optional<BlockIndex> partial_index;
-  if (!pages.has_value() || read.is_rewrite_requested || read.is_damaged ||
+  if (!needed.has_value() || read.is_rewrite_requested || read.is_damaged ||
       cache_.AdmitLeaf(read.segment, entry.blocks)) {
     if (!cache_.InsertLeaf(read.segment, entry, block)) return false;
   } else {
-    for (const auto& lookup : read.lookups) pages = EncloseRanges(*pages, lookup->blocks);
-    partial_index = cache_.DecodePages(entry, block, *pages);
+    for (const auto& lookup : read.lookups) needed = EncloseRanges(*needed, lookup->blocks);
+    partial_index = cache_.DecodeRecords(entry, block, *needed);
     if (!partial_index.has_value()) return false;
   }
   BlockIndex& index = partial_index ? *partial_index : entry.leaf->cached->index;

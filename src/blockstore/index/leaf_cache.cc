@@ -33,21 +33,21 @@ bool LeafCache::AdmitLeaf(SegmentId segment, BlockRange blocks) {
   return true;
 }
 
-std::optional<BlockIndex> LeafCache::DecodePages(const LeafEntry& entry, ByteSpan block,
-                                                 BlockRange pages) {
+std::optional<BlockIndex> LeafCache::DecodeRecords(const LeafEntry& entry, ByteSpan block,
+                                                   BlockRange needed) {
   BlockIndex index;
   ByteReader reader(block);
   bool is_valid =
-      block.empty() || ApplyPatch(reader, entry.blocks, pages, index, replaced_entries_);
+      block.empty() || ApplyPatch(reader, entry.blocks, needed, index, replaced_entries_);
   for (reader = ByteReader(entry.leaf->GetDelta()); is_valid && reader.GetRemainingSize() > 0;) {
-    is_valid = ApplyPatch(reader, entry.blocks, pages, index, replaced_entries_);
+    is_valid = ApplyPatch(reader, entry.blocks, needed, index, replaced_entries_);
   }
   replaced_entries_.Drain([](Location) {});
   return is_valid ? std::optional(std::move(index)) : std::nullopt;
 }
 
 bool LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block) {
-  std::optional<BlockIndex> index = DecodePages(entry, block, entry.blocks);
+  std::optional<BlockIndex> index = DecodeRecords(entry, block, entry.blocks);
   if (index.has_value()) InsertLeaf(segment, entry, std::move(*index));
   return index.has_value();
 }

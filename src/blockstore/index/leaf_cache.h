@@ -27,10 +27,11 @@ class LeafCache {
   void SetLimit(uint64_t limit_bytes);
 
   // Returns whether a leaf that has missed should be inserted. A full cache takes it only if it has
-  // missed recently, because decoding a whole leaf costs much more than decoding one page.
+  // missed recently, because decoding a whole leaf costs much more than decoding one record.
   bool AdmitLeaf(SegmentId segment, BlockRange blocks);
-  // Returns the records in the pages that overlap `pages`. Otherwise as InsertLeaf.
-  std::optional<BlockIndex> DecodePages(const LeafEntry& entry, ByteSpan block, BlockRange pages);
+  // Returns the records in `needed`, and unspecified others. Otherwise as InsertLeaf.
+  std::optional<BlockIndex> DecodeRecords(const LeafEntry& entry, ByteSpan block,
+                                          BlockRange needed);
   // Makes a leaf resident. `block` is its verified block, or empty if it has none. Returns false if
   // that or its delta is malformed.
   bool InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block);

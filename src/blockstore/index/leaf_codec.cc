@@ -131,27 +131,32 @@ uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size
   return std::max(end, blocks.begin + 1);
 }
 
-bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange pages, BlockIndex& index,
+bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange needed, BlockIndex& index,
                 FreeQueue& replaced) {
-  pages = {GetPageStart(pages.begin), GetPageStart(pages.end + kPageBlockCount - 1)};
   BlockRange blocks = {reader.ReadVarint()};
   blocks.end = blocks.begin + reader.ReadVarint();
   const auto first_layer = static_cast<Layer>(reader.ReadVarint());
   if (!ContainsRange(bounds, blocks)) return false;
   PatchRun run = {{blocks.begin, blocks.begin}, first_layer};
   bool has_run = run.ReadNext(reader);
-  if (index.GetEncodedSize() > 0 && AreOverlapping(blocks, pages)) {
+  if (index.GetEncodedSize() > 0 && AreOverlapping(blocks, needed)) {
     // Most patches overwrite records in place, which is much faster than erasing them.
     const bool overwrites_layer = has_run && run.blocks == blocks && run.layer >= first_layer;
-    if (overwrites_layer && run.layer > first_layer)
-      index.Erase(blocks, {first_layer, run.layer}, replaced);
-    index.Erase(blocks, {.begin = overwrites_layer ? run.layer + 1 : first_layer}, replaced);
+    bool has_other_layers = false;
+    index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange) {
+      has_other_layers = std::ranges::any_of(page.GetLayers(), [&](const PageLayer& layer) {
+        return layer.layer >= first_layer && layer.layer != run.layer;
+      });
+      return !has_other_layers;
+    });
+    if (!overwrites_layer || has_other_layers)
+      index.Erase(blocks, {.begin = first_layer}, replaced);
   }
   for (; has_run; has_run = run.ReadNext(reader)) {
     if (!reader.IsValid() || !ContainsRange(blocks, run.blocks)) return false;
-    if (!AreOverlapping(run.blocks, pages)) continue;
+    if (!AreOverlapping(run.blocks, needed)) continue;
     if (run.entries.empty()) {
-      index.PutTombstones(IntersectRanges(run.blocks, pages), run.layer, replaced);
+      index.PutTombstones(IntersectRanges(run.blocks, needed), run.layer, replaced);
     } else if (run.blocks.end <= GetPageStart(run.blocks.begin) + kPageBlockCount) {
       index.PutEntries(run.blocks.begin, run.layer, run.entries);
     } else {

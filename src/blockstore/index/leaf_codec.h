@@ -14,9 +14,9 @@ void EncodePatch(const IndexView& index, BlockRange blocks, Layer first_layer, B
 // at least one block. It prefers the end of a stripe.
 uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size);
 
-// Applies the next patch of `reader`. Returns false if it is malformed or exceeds `bounds`. It
-// skips the pages that `pages` does not overlap.
-bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange pages, BlockIndex& index,
+// Applies the next patch of `reader`. Returns false if it is malformed or exceeds `bounds`. The
+// records outside `needed` are unspecified afterwards.
+bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange needed, BlockIndex& index,
                 FreeQueue& replaced);
 
 }  // namespace petal::blockstore

@@ -32,7 +32,7 @@ std::optional<BlockRange> LeafWriter::FindSettledBlocks(SegmentId segment,
     }
     blocks = EncloseRanges(blocks, pending.mutation.blocks);
   }
-  return blocks;
+  return BlockRange{GetPageStart(blocks.begin), GetPageStart(blocks.end + kPageBlockCount - 1)};
 }
 
 void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex& index,

@@ -30,7 +30,7 @@ class LeafWriter {
              size_t max_leaf_size)
       : state_(state), log_(log), cache_(cache), backend_(backend), max_leaf_size_(max_leaf_size) {}
 
-  // Returns the blocks whose pages SettleLeaf needs, or nullopt if it needs a resident leaf.
+  // Returns the whole pages that SettleLeaf needs, or nullopt if it needs a resident leaf.
   std::optional<BlockRange> FindSettledBlocks(SegmentId segment, const LeafEntry& entry) const;
   // Applies the pending mutations of a leaf to `index`, which is the cached one if the leaf is
   // resident. `before_mutation` gets the sequence of each, and UINT64_MAX after the last.
