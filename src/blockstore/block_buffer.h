@@ -11,22 +11,23 @@ namespace petal::blockstore {
 class BlockBuffer {
  public:
   BlockBuffer() = default;
-  explicit BlockBuffer(uint64_t block_count)
-      : blocks_(std::make_unique_for_overwrite<Block[]>(block_count)), block_count_(block_count) {}
+  explicit BlockBuffer(uint64_t block_count);
 
   uint64_t GetBlockCount() const { return block_count_; }
 
   MutableByteSpan GetBlocks(uint64_t first_index, uint64_t count = 1) const {
     PETAL_CHECK(first_index + count <= block_count_);
-    return {reinterpret_cast<uint8_t*>(blocks_.get() + first_index), count * kBlockSize};
+    return {bytes_.get() + first_index * kBlockSize, count * kBlockSize};
   }
 
  private:
-  struct alignas(kBlockSize) Block {
-    uint8_t bytes[kBlockSize];
+  struct Deleter {
+    void operator()(uint8_t* bytes) const;
+
+    bool is_pooled;
   };
 
-  std::unique_ptr<Block[]> blocks_;
+  std::unique_ptr<uint8_t, Deleter> bytes_;
   uint64_t block_count_ = 0;
 };
 
