@@ -10,6 +10,8 @@ namespace {
 
 // A drive may retry a bad sector for seconds, while another replica can read the block at once.
 constexpr Duration kBaseReadTimeout = 50ms;
+// Entries that arrive within this time, as the parts of a misaligned write do, share one commit.
+constexpr Duration kGroupingInterval = 100us;
 
 }  // namespace
 
@@ -44,10 +46,11 @@ void PatchQueue::Enqueue(const IoRequest& write, ByteSpan data, Continuation on_
 }
 
 void PatchQueue::ReleaseReadyEntries() {
-  auto end = std::ranges::find_if(entries_, &Entry::is_reading);
-  // Entries that arrived together, as the parts of a misaligned write do, share one commit.
+  const auto first_reading = std::ranges::find_if(entries_, &Entry::is_reading);
+  auto end = first_reading;
   while (end != entries_.end() && end != entries_.begin() &&
-         (*std::prev(end))->ticket.start_time == (*end)->ticket.start_time) {
+         (*std::prev(end))->ticket.start_time + kGroupingInterval >
+             (*first_reading)->ticket.start_time) {
     --end;
   }
   if (end == entries_.begin()) return;
