@@ -71,6 +71,8 @@ each defect.
 - [The numbered bugs of 0.4.0](numbered-bugs.md)
 - [The oldest peer is 0.5.0](oldest-peer.md)
 - [The scrub](scrub.md)
+- [Applying partial blocks on the servers](partial-blocks.md)
+- [1 MiB requests and backup scans](large-requests.md)
 - [Two processes under one name](duplicate-nodes.md)
 - [Undoing the effects of random overwrites](defragmentation.md)
 - [What broke at 240 and 1,000 servers](scale.md)

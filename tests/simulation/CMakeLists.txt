@@ -51,7 +51,7 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          metadata.owner_sealed metadata.store_rolled_back paxos.member_replaced repair.full_copy
          repair.merge repair.newer_write repair.own_changes repair.replay_tail repair.restore
          storage.behind_watermark storage.change_log_overflow storage.discard_merge
-         client.forward_to_read client.coalesce_writes
+         client.forward_to_read client.coalesce_writes storage.apply_patch client.convert_patch
          repair.merge_on_demand blockstore.index_compacted blockstore.log_overflow
          blockstore.log_reservation_reclaimed client.skip_zero_of_hole
          metadata.disk_lacks_metadata_space simulator.large_device_log_share_overflowed
