@@ -25,6 +25,8 @@ each defect.
 - [Defects of 0.4.0 that unreleased work revealed](defects-from-unreleased-work.md)
 - [Design review](design-review.md)
 - [Detecting failures](failure-detection.md)
+- [One routing layer that tries its routes in parallel](parallel-routes.md)
+- [The stall at a server's return](stall-at-a-return.md)
 - [Failover and repair with three copies](three-copy-failover.md)
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)

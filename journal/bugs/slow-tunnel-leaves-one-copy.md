@@ -11,8 +11,7 @@ acknowledged with one copy. A spare or home that was serving was dropped in the 
 last 3 s. A dead server does not answer, so two dead servers of three freeze no disk. A bypass waits without a seal, so a member that still serves
 the owner keeps taking writes.
 
-**Cost.** Requests wait for the tunnel. A round trip of over 250 ms, or less with a real TLS handshake, exceeds the tunnel's timeouts, so they then wait until
-the link recovers or that server stops (`KnownBugTunnelTimesOutOnASlowLink`). Longer timeouts were not tried; they would delay each search that asks a silent peer.
+**Cost.** Requests wait for the tunnel. A round trip of over 250 ms exceeded the tunnel's timeouts, until [attempts overlapped](../parallel-routes.md) (`TunnelOpensOnASlowLink`).
 
 **Open.** A server that was silent until its expulsion gets only 20 ms for its first answer (`KnownBugSlowExpelledServerLeavesOneCopy`). The leader cannot tell it from a
 machine that has been off for long, and a full wait breaks the simulator's limit of 75 ms for a failover. Gateways could contact expelled servers in advance; that was not built.

@@ -65,7 +65,7 @@ TEST_F(LastServerFailoverTest, SilentFailureMeetsTheBound) {
   EXPECT_LT(MeasureMaxLatencyMs(&SimulatedNode::PowerOff), kSilenceBoundMs);
 }
 
-// For both expected failures, see journal/seed-failover-beside-expelled-server.md.
+// For the expected failures, see journal/seed-failover-beside-expelled-server.md.
 TEST_F(LastServerFailoverTest, KnownBugFailoverExceedsItsBoundOnASlowNetwork) {
   // The longest round trip that a seed can draw is 5 ms.
   network_.GetOptions().min_latency = 2500us - network_.GetOptions().max_jitter;
@@ -78,6 +78,16 @@ TEST_F(LastServerFailoverAtLevel2Test, KnownBugFailoverExceedsItsBoundDuringAnUp
   const double latency_ms = MeasureMaxLatencyMs(&SimulatedNode::PowerOff);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, kSilenceBoundMs), "latency_ms");
   EXPECT_LT(latency_ms, 1200);
+}
+
+TEST_F(LastServerFailoverAtLevel2Test, KnownBugFailoverExceedsItsBoundUnderALaterLeader) {
+  cluster_.FindLeader()->Kill();
+  simulation_.RunFor(35s);
+  right_->Kill();
+  const Status status = RunRequest(kWriteFirstBlock, 75ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  EXPECT_TRUE(
+      simulation_.RunUntil([&] { return GetGateway(0).ListPendingRequests().empty(); }, 500ms));
 }
 
 }  // namespace
