@@ -27,6 +27,9 @@ Lending more ahead of time had overshot the capacity by up to 41%, because repor
 instead, through a storage server of its segment. The leader withholds the amount from all other shares, has every server report and apply its limit, checks the total again, and
 only then grants it, with half of the remaining space as a surplus. That is one message to each storage thread, and only for a write that would have failed.
 
+My first version took every refusal as final. The claims of writes in flight count twice once their data is stored, so an import of 99% of the capacity
+failed in 5 of 30 real runs. A refusal beside such claims is now repeated, and none of 60 runs failed.
+
 If the device itself is full, the leader moves one position to a device where the write would fit too, and the write waits. Above 80% of
 the usable capacity there may be no such device, so the limit of a device that a write needs rises from 90 to 96%. It then gives no allowances,
 so each write reserves its space.

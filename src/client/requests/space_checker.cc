@@ -252,8 +252,15 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     if (!missing_claims.empty() && attempt < kMaxGrantCount) {
       Segment* segment = nullptr;
       ForEachPart(request, [&](Part part) { segment = part.segment; });
+      const bool has_other_claims = std::ranges::any_of(
+          missing_claims, [](const SpaceClaim& claim) { return claim.store->claimed_bytes != 0; });
       const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
       if (has_space) continue;
+      // The leader counts the claims of writes in flight twice once their data is stored.
+      if (has_other_claims) {
+        co_await Sleep(context_.GetLoop(), kMaxReportDelay * attempt);
+        continue;
+      }
     }
     if (absl::IsResourceExhausted(status)) MarkCovered("client.no_space");
     co_return status;

@@ -38,6 +38,7 @@ pb::Request BuildSpaceRequest(DiskId disk, const SpaceClaims& claims) {
 
 Task<bool> SpaceRequester::WaitForSpace(Segment& segment, const SpaceClaims& claims) {
   EventLoop& loop = context_.GetLoop();
+  const pb::Request request = BuildSpaceRequest(segment.GetView().id.disk, claims);
   const Time start_time = loop.GetTime();
   Time leader_deadline = start_time;
   while (loop.GetTime() - start_time < kMoveTimeout) {
@@ -45,7 +46,6 @@ Task<bool> SpaceRequester::WaitForSpace(Segment& segment, const SpaceClaims& cla
     const Semaphore::Permit lock = co_await lock_.Acquire();
     const std::shared_ptr<Channel> channel = FindForwarder(segment);
     if (channel != nullptr && failure_time_ <= queue_time) {
-      const pb::Request request = BuildSpaceRequest(segment.GetView().id.disk, claims);
       const CallResult result = co_await channel->Call(request, kSpaceCallTimeout);
       if (!channel->IsOpen() || absl::IsAborted(result.status()) ||
           absl::IsDeadlineExceeded(result.status())) {
