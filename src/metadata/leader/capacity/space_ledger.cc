@@ -143,9 +143,13 @@ bool SpaceLedger::IsReplacement(const SegmentConfig& config, const ReplicaEntry&
 void SpaceLedger::UpdateReservations(StoreId store, Account& account) {
   // A bulk change causes many heartbeats a second, and thousands of reservations.
   constexpr Duration kIntervalPerReservation = 100us;
+  // After the loss of a rack, every store of a large cluster has some.
+  constexpr Duration kIntervalPerStore = 250us;
   const Time now = loop_.GetEventTime();
   if (now < account.next_update_time) return;
-  account.next_update_time = now + kIntervalPerReservation * std::ssize(account.reservations);
+  account.next_update_time =
+      now + std::max(kIntervalPerReservation * std::ssize(account.reservations),
+                     kIntervalPerStore * std::ssize(state_.stores));
   account.reserved_bytes = account.replacement_bytes = account.spare_bytes = 0;
   for (auto entry = account.reservations.begin(); entry != account.reservations.end();) {
     auto& [id, reservation] = *entry;

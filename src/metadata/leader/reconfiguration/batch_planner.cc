@@ -6,7 +6,8 @@ namespace petal {
 
 void BatchPlanner::PlanSegments(std::span<const SegmentId> ids,
                                 absl::FunctionRef<void(PlannedSegment&)> start_change) {
-  std::vector<PlannedSegment> segments(ids.size());
+  std::vector<PlannedSegment> segments = std::exchange(unused_buffer_, {});
+  segments.resize(ids.size());
   context_.RunInParallel(ids.size(), kSegmentsPerChunk, [&](size_t index) {
     PlannedSegment& segment = segments[index];
     segment.id = ids[index];
@@ -23,6 +24,8 @@ void BatchPlanner::PlanSegments(std::span<const SegmentId> ids,
       rules_.ExecuteActions(segment.id, actions);
     start_change(segment);
   }
+  segments.clear();
+  unused_buffer_ = std::move(segments);
 }
 
 const ReconciliationState& BatchPlanner::GetState(SegmentId id) const {

@@ -49,6 +49,8 @@ class BatchPlanner {
   RuleRunner& rules_;
   const ReconciliationStates& states_;
   const ChangePlanner planner_{parts_, rules_};
+  // Empty. A batch takes megabytes, which would otherwise be mapped anew each time.
+  std::vector<PlannedSegment> unused_buffer_;
 };
 
 }  // namespace petal
