@@ -9,6 +9,8 @@
 namespace petal::leader_load {
 namespace {
 
+constexpr uint32_t kMaxV05DiskCount = 32768;
+
 void ApplyOrAbort(GlobalState& state, pb::Command command) {
   command.set_term_id(1);
   if (command.has_admin())
@@ -80,7 +82,9 @@ void SettleSegments(GlobalState& state) {
 std::string BuildInitialState(const FleetShape& fleet, const DiskShape& disks) {
   GlobalState state;
   // The lowest level that suffices, so that release 0.5.0 can read the state too.
-  state.feature_level = disks.copy_count == kMinCopyCount ? kFeatureLevelV05 : kFeatureLevelV06;
+  state.feature_level = disks.copy_count == kMinCopyCount && disks.disk_count < kMaxV05DiskCount
+                            ? kFeatureLevelV05
+                            : kFeatureLevelV06;
   RegisterNodes(state, fleet);
   for (uint32_t index = 0; index < disks.disk_count; ++index) {
     AddDisk(state, disks, EmulatedFleet::GetGatewayName(index % fleet.gateway_count));
