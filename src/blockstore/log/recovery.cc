@@ -255,6 +255,11 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
   std::vector<const Replica*> replicas;
   for (const auto& [segment, replica] : store.state.GetReplicas())
     replicas.push_back(replica.get());
+  // Each builder takes memory by the size of the device, and only unpaged records are its work.
+  const uint64_t unpaged_count =
+      store.state.GetDataBlockCount() - store.state.GetPagedLocations().GetCount();
+  thread_count = std::min<uint64_t>(
+      thread_count, 1 + 2 * kMaxThreadCount * unpaged_count / superblock.block_count);
   std::deque<FreeSpaceBuilder> builders;
   while (builders.size() < thread_count) {
     builders.emplace_back(superblock.GetFirstDataLocation(), superblock.block_count);
