@@ -49,6 +49,7 @@ each defect.
 - [One writer over TCP](single-tcp-writer.md)
 - [Paxos with members that lose their storage](paxos.md)
 - [Placement: shared ring templates, moved one position at a time](placement.md)
+- [Paging the block index](index-paging.md)
 - [Polling for serial requests](polling.md)
 - [Problems and log limits](problems.md)
 - [Proving the global state after a reboot](state-proof.md)
