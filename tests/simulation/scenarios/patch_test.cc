@@ -132,5 +132,16 @@ TEST_F(PatchTest, GatewayRestartEndsTheWaitForALostReplica) {
   ASSERT_OK(RunRequest(kOtherBlockWrite));
 }
 
+class PatchDuringUpgradeTest : public MirrorScenario {
+ protected:
+  PatchDuringUpgradeTest() : MirrorScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
+};
+
+TEST_F(PatchDuringUpgradeTest, GatewaySendsWholeBlocks) {
+  ASSERT_OK(RunRequest(kMisalignedWrite));
+  EXPECT_FALSE(HasReached("storage.apply_patch"));
+  ASSERT_OK(ReadDisk());
+}
+
 }  // namespace
 }  // namespace petal
