@@ -40,3 +40,13 @@ the read took only a fifth to a third of the time, and the rest is the commit.
 
 **A wrong guess** made misaligned writes slower. Their two patches were to be released together if they had the same arrival time, which holds only on
 a simulated clock. On a real one, the first patch could start a commit that the second had to wait for. The second attempt groups the arrivals of 100 µs.
+A misaligned write took 4.6 device writes on each replica where an aligned one took 3.0. It now takes 2.6, against 2.4 with the intent log.
+
+The second attempt was timed only on an overloaded machine (`--seconds 1 --data-mib 64`), together with later changes to the intent log.
+Its ranges are too wide to show that the target is met:
+
+| | 4 KiB, aligned | 512 bytes | 4 KiB, misaligned |
+|---|---|---|---|
+| 0.5.0 | 172 (154-283) | 152 (144-161) | 162 (144-230) |
+| first attempt, without the intent log | 193 (138-214) | 172 (160-383) | 96 (86-205) |
+| second attempt | 300 (193-460) | 346 (214-497) | 192 (97-202) |
