@@ -45,6 +45,12 @@ TEST_F(PatchTest, BaseBlockInASnapshotStaysUnchanged) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(PatchTest, ReadThatIsMergedWithAPartialWriteGetsTheWholeBlock) {
+  for (int count = 0; count < 2; ++count) GetGateway(0).SubmitRequest("disk", kSectorWrite);
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+  EXPECT_TRUE(HasReached("client.forward_to_read"));
+}
+
 TEST_F(PatchTest, ResentPatchLeavesEqualReplicas) {
   ASSERT_OK(WriteToOneReplica(*left_, *right_, kMisalignedWrite));
   network_.ResetConnections(GetGateway(0).GetName());
@@ -63,11 +69,13 @@ TEST_F(PatchTest, TakeoverReplaysThePatchedBlock) {
 }
 
 TEST_F(PatchTest, SuccessorProcessResendsThePatch) {
-  ASSERT_OK(WriteToOneReplica(*left_, *right_, kMisalignedWrite));
+  // The predecessor's connection closes while right_ reads the base blocks.
+  DriveOptions& options = GetDrive(*right_).GetOptions();
+  options.min_latency = options.max_latency = 30ms;
+  GetGateway(0).SubmitRequest("disk", kMisalignedWrite);
   GetGateway(0).StartHandover();
-  simulation_.RunFor(20ms);
-  network_.ResetConnections(GetGateway(0).GetName());
-  network_.Heal();
+  ASSERT_OK(cluster_.WaitForMark("handover.issued_write"));
+  options = {};
   ASSERT_OK(ReadDisk());
   ASSERT_OK(ReadEachCopy());
 }
