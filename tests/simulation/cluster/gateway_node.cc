@@ -32,7 +32,7 @@ void GatewayNode::Launch() {
                         .earlier_watermarks = watermarks_->LoadArrays(),
                         .uri_template = "nbd://" + GetName() + "/{}"};
   // A real gateway cannot always prove that its predecessors have exited.
-  if (process.GetRandom() % 2 == 0 || always_proves_exits_) {
+  if (proves_exits_.value_or(process.GetRandom() % 2 == 0)) {
     options.exited_instance_ids = exited_instance_ids_;
   }
   exited_instance_ids_.push_back(options.instance_id);

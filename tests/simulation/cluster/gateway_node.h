@@ -23,8 +23,8 @@ class GatewayNode final : public SimulatedNode {
   // True if the client has registered and knows its attachments.
   bool IsReady() const { return instance_ != nullptr && instance_->is_ready; }
 
-  // Every later process proves that its predecessors have exited; by default, half of them do.
-  void ProveAllExits() { always_proves_exits_ = true; }
+  // Whether later processes prove that their predecessors have exited; by default, half of them do.
+  void SetProvesExits(bool proves_exits) { proves_exits_ = proves_exits; }
 
   // Sorted by name. Empty while the process is stopped.
   std::vector<std::shared_ptr<Disk>> ListDisks() const;
@@ -90,7 +90,7 @@ class GatewayNode final : public SimulatedNode {
   History& history_;
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
-  bool always_proves_exits_ = false;
+  std::optional<bool> proves_exits_;
   std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
       std::make_shared<SimulatedWatermarkStore>();
   const std::shared_ptr<ServerAddressCache> known_servers_ = std::make_shared<ServerAddressCache>();

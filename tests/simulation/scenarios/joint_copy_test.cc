@@ -147,7 +147,7 @@ TEST_F(JointCopyTest, TargetOfAMoveThatMissedWritesIsTheSourceOfAMerge) {
 
 TEST_F(JointCopyTest, TrimThatIsRepeatedAfterARestartOfTheGatewayHasTwoCopies) {
   constexpr DiskRequest kTrim{RequestKind::kWriteZeroes};
-  GetGateway(0).ProveAllExits();
+  GetGateway(0).SetProvesExits(true);
   WriteBlocks(2);
   ASSERT_OK(WriteToOneReplica(*left_, *right_, kTrim));
   GetGateway(0).Kill();
@@ -471,7 +471,7 @@ TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterTheTakeover) {
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterARestartOfTheGateway) {
-  GetGateway(0).ProveAllExits();
+  GetGateway(0).SetProvesExits(true);
   WriteBlocks(2);
   ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, kOffset}));
   network_.ResetConnections(GetGateway(0).GetName());

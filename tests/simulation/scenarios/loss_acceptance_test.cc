@@ -159,6 +159,7 @@ TEST_F(LossAcceptanceTest, RecoveryIsRefusedWhileTheFormerOwnerMayRun) {
 }
 
 TEST_F(LossAcceptanceTest, GatewayOnARebootedMachineCannotConfirmForItsPredecessor) {
+  GetGateway(0).SetProvesExits(false);
   cluster_.AddStorageNode();
   for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&GetGateway(0), left_, right_}) {
     node->PowerOff();

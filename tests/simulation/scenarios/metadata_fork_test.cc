@@ -230,7 +230,7 @@ TEST_F(MetadataForkTest, RecoveryRefusesToChooseBetweenTwoChangedCopiesOfADisk) 
   ASSERT_THAT(GetMessage(RecoverAndStart({.accepts_data_loss = true})), HasSubstr("two histories"));
   stale_->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
-  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk("disk", /*is_gateway_stopped=*/true));
   ASSERT_OK(ReadDisk());
   EXPECT_THAT(cluster_.CallAdmin("show_disk", "name: 'disk'").value().DebugString(),
               HasSubstr("original"));

@@ -173,7 +173,7 @@ TEST_P(DamagedTailTest, SegmentWaitsForThePeersOlderBlock) {
 TEST_P(DamagedTailTest, OperatorCanGiveUpThePeer) {
   ASSERT_NO_FATAL_FAILURE(DamageUnacknowledgedWrite());
   cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_OK(ReadDisk());

@@ -400,7 +400,7 @@ class SlowMergeEvidenceTest : public RecoveryEvidenceTest {
 };
 
 TEST_F(SlowMergeEvidenceTest, DiskRecoveryCombinesAMergingReplicaAndTheSurvivor) {
-  GetGateway(0).ProveAllExits();
+  GetGateway(0).SetProvesExits(true);
   left_->Kill();
   ASSERT_OK(WriteDisk());
   ASSERT_OK(WriteDisk());
@@ -493,7 +493,7 @@ class MultipleDeviceRecoveryTest : public RecoveryScenario {
 };
 
 TEST_F(MultipleDeviceRecoveryTest, DiskRecoveryAfterOneLostServerKeepsEveryWriteAndSnapshot) {
-  GetGateway(0).ProveAllExits();
+  GetGateway(0).SetProvesExits(true);
   ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
   ASSERT_OK(WriteDisk());
   DestroyMetadata();

@@ -95,7 +95,7 @@ TEST_F(OnlySpareTest, ServerThatWasSilentUntilItsExpulsionDelaysNoFailover) {
 }
 
 TEST_F(OnlySpareTest, RestartOfAnIdleGatewayStartsNoCopy) {
-  GetGateway(0).ProveAllExits();
+  GetGateway(0).SetProvesExits(true);
   ASSERT_OK(WriteDisk());
   simulation_.RunFor(70s);
   ASSERT_OK(TakeOffline(*right_));
