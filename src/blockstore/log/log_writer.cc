@@ -352,6 +352,9 @@ void LogWriter::FinishBatch() {
   Batch& batch = batches_.front();
   confirmed_batch_number_ = durable_commit_.batch_number;
   Acknowledge(confirmed_batch_number_);
+  // No waiter needs a frame that this batch has overtaken, so it must not hold the pending limit.
+  if (frame_batch_number_ <= confirmed_batch_number_)
+    pending_bytes_ -= std::exchange(frame_size_, 0);
   intent_log_.ReleaseBefore(std::exchange(durable_frame_offset_, batch.next_frame_offset));
   if (batch.commit.batch_number > confirmed_batch_number_) {
     first_verified_batch_number_ = confirmed_batch_number_ + 1;
