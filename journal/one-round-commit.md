@@ -58,6 +58,9 @@ Each row of 0.5.0 has one very slow run, whose cause is not established, so the 
 In the measured build, that variant extended the gateway's polling too. Through vhost-user, the intent log gave 1.34 times the writes of 0.5.0 at depth 1, and 1.26 times at depth 16.
 On four connections at depth 64 it gave nothing, since those batches exceed a frame. The lower vhost-user read rate is unexplained.
 
+The final build was measured only on a machine with a load average of 70 to 140, where all ranges overlap. Against 0.5.0 it had 2.16 times the writes at depth 1, but 0.71 times the
+60/40 rate at depth 16 and 0.77 on 8 disks. Seven further runs at depth 16 gave 1.15 times the rate of two rounds.
+
 In open loops on a shared machine, three runs each, the six servers of 0.5.0 and of 0.6.0 used 0.21-0.23 and 0.13-0.16 cores at 500 operations a second,
 0.49-0.56 and 0.43-0.57 at 2,500, and 0.007-0.013 and 0.013 at 2. That last difference is two clock ticks. An idle store has no timer and no write of the intent log.
 
