@@ -26,6 +26,7 @@ each defect.
 - [Design review](design-review.md)
 - [Detecting failures](failure-detection.md)
 - [One routing layer that tries its routes in parallel](parallel-routes.md)
+- [Repairing 40 TB in an hour](wide-repair.md)
 - [The stall at a server's return](stall-at-a-return.md)
 - [Failover and repair with three copies](three-copy-failover.md)
 - [Fair queueing between disks](fair-queueing.md)
