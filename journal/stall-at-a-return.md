@@ -21,9 +21,19 @@ at the returns after a kill, a pause, a kill and a pause, of 2 s each.
 B was chosen, for segments that survive a further failure. It replaces a rule that paused only above 30 ms of mean latency. C lengthens the repair for little gain.
 A was the first guess, since latency doubled within 100 ms of a return. It raised the stall beside a slow device from 446 to 799 ms, for a reason that was not found. It is commit `9224eca5`.
 
-**Limit.** [Real processes](../docs/failures.md#stalls-on-rate-limited-devices) on a busy machine miss all three goals; they exceed 30 ms without a fault. They confirm B's gain only for the
+**Limit.** [Real processes](../docs/failures.md#stalls-on-rate-limited-devices) on a busy machine miss all three goals; they exceed 30 ms without a fault. Those runs show B's gain only for the
 return from a pause with three copies. With two copies, kills and pauses were slower than with 0.5.0, also in two further runs without a warm-up (80 to 150 against 58 to 87 ms for a kill,
 100 to 207 against 77 to 138 ms for a pause, and 219 and 446 against 150 and 174 ms for a restart). Simulated time shows no such difference, and its cause is not known.
+
+A later build ran on real processes with and without B, at 12,900 requests a second with two copies and no warm-up, at a load average of 125. These are ranges of the longest request, in ms:
+
+| build | clusters | first 3 s, no fault | kill | pause | return | mean of the returns |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 2 | 33 to 35 | 53 to 79 | 64 to 108 | 68 to 136 | 105 |
+| without B | 4 | 157 to 178 | 74 to 152 | 99 to 146 | 102 to 178 | 134 |
+| with B | 4 | 164 to 180 | 72 to 141 | 106 to 126 | 91 to 145 | 113 |
+
+So B is not what makes kills and pauses slower than with 0.5.0. The stall at the start of the load is unexplained too.
 
 **Two earlier stalls.** A stall of 2 s after two of three servers were destroyed did not recur: 49 to 53 ms in three runs on real processes, and at most 192 ms in 18 simulated double failures.
 Stalls of 2 to 3 s after a gateway's reboot beside lost servers were not examined. They equal the read lease, and a new process's [wait for a second server](sole-copy-rule.md).
