@@ -128,8 +128,12 @@ io_uring_sqe* Ring::GetEntry() {
   return entry;
 }
 
-bool Ring::Poll(bool may_sleep) {
+void Ring::RunHooks() {
   while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
+}
+
+bool Ring::Poll(bool may_sleep) {
+  RunHooks();
   may_sleep = may_sleep && completed_.IsEmpty();
   unsigned count = SubmitAndReap(may_sleep ? 1 : 0);
   while (count >= kPossiblyTruncatedBatchSize) count = SubmitAndReap(0);
