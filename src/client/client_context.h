@@ -72,12 +72,8 @@ class ClientContext {
   bool IsPolling(Time now) const { return now < polling_deadline_; }
   // Call it when a request of any disk completes.
   void RecordRequest(Time now, Duration latency) {
-    const std::optional<LoadMeter::WaitPolicy> policy = load_meter_.RecordRequest(now, latency);
-    if (!policy) return;
-    const Time deadline = now + 2 * LoadMeter::kSampleInterval;
-    if (policy->polls && allows_polling_) GetLoop().SetPollingDeadline(deadline);
-    if (policy->batch_interval != Duration::zero())
-      GetLoop().SetBatchInterval(policy->batch_interval, deadline);
+    if (allows_polling_ && load_meter_.RecordRequest(now, latency))
+      GetLoop().SetPollingDeadline(now + LoadMeter::kSampleInterval + 1ms);
   }
 
   SecondServerWatch& GetSecondServerWatch() { return second_server_watch_; }

@@ -40,10 +40,6 @@ class EventLoop {
   // trades CPU time for latency, and changes no order of events.
   virtual void SetPollingDeadline(Time /*deadline*/) {}
 
-  // Until `deadline`, the thread collects events for `interval` before it handles them together. It
-  // trades latency for CPU time, and changes no order of events.
-  virtual void SetBatchInterval(Duration /*interval*/, Time /*deadline*/) {}
-
   // Uniform 64 bits, suitable for unique identifiers but not for keys.
   virtual uint64_t GetRandom() = 0;
 

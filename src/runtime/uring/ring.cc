@@ -128,12 +128,8 @@ io_uring_sqe* Ring::GetEntry() {
   return entry;
 }
 
-void Ring::RunHooks() {
-  while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
-}
-
 bool Ring::Poll(bool may_sleep) {
-  RunHooks();
+  while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
   may_sleep = may_sleep && completed_.IsEmpty();
   unsigned count = SubmitAndReap(may_sleep ? 1 : 0);
   while (count >= kPossiblyTruncatedBatchSize) count = SubmitAndReap(0);

@@ -89,9 +89,6 @@ class Ring {
   // `may_sleep`, waits for at least one completion or a signal. Returns whether any callback ran.
   bool Poll(bool may_sleep);
 
-  // Starts the operations of the scheduled hooks.
-  void RunHooks();
-
   // Enters the kernel once and returns the number of completions. The next Poll runs their
   // callbacks.
   unsigned SubmitAndReap(unsigned min_completion_count);

@@ -24,8 +24,6 @@ namespace {
 
 // Zero-delay timers that start further ones share one submission for at most this long.
 constexpr Duration kImmediateTimerBudget = 20us;
-// The kernel's default, by which it extends a sleep.
-constexpr Duration kTimerSlack = 50us;
 
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device source("/dev/urandom");
@@ -57,10 +55,6 @@ class UringLoopImpl final : public UringLoop {
 
   void CancelTimer(TimerId id) override { timers_.Cancel(id); }
   void SetPollingDeadline(Time deadline) override { polling_deadline_ = deadline; }
-  void SetBatchInterval(Duration interval, Time deadline) override {
-    batch_interval_ = interval;
-    batching_deadline_ = deadline;
-  }
   uint64_t GetEventNumber() const override {
     return ring_->GetCallbackCount() + timers_.GetCallbackCount() + posted_callback_count_;
   }
@@ -124,16 +118,6 @@ class UringLoopImpl final : public UringLoop {
     if (is_idle && !may_sleep && !is_busy) sched_yield();
     timers_.RunExpired(poll_time);
     RunImmediateTimers();
-    if (is_busy && poll_time < batching_deadline_) WaitForBatch(poll_time + batch_interval_);
-  }
-
-  // No event ends this sleep, so its senders pay for no wake-up.
-  void WaitForBatch(Time end_time) {
-    if (GetTime() < polling_deadline_) return;
-    ring_->RunHooks();
-    ring_->SubmitAndReap(0);
-    const Duration delay = end_time - GetTime() - kTimerSlack;
-    if (delay > Duration::zero()) std::this_thread::sleep_for(delay);
   }
 
   void RunImmediateTimers() {
@@ -200,8 +184,6 @@ class UringLoopImpl final : public UringLoop {
   bool is_running_ = false;
   bool is_stopping_ = false;
   Time polling_deadline_;
-  Duration batch_interval_{};
-  Time batching_deadline_;
   uint64_t busy_iteration_count_ = 0;
   uint64_t posted_callback_count_ = 0;
   std::vector<Callback> running_callbacks_;

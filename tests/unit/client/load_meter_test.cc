@@ -5,26 +5,19 @@
 namespace petal {
 namespace {
 
-// Returns the policy after a second of `rate` requests, each of which takes `latency`.
-LoadMeter::WaitPolicy ChoosePolicy(int rate, Duration latency) {
+// Counts the samples that ask for polling, in a second of `rate` requests that take `latency` each.
+int CountPollingSamples(int rate, Duration latency) {
   LoadMeter meter;
-  LoadMeter::WaitPolicy policy;
+  int count = 0;
   for (int index = 1; index <= rate; ++index)
-    policy = meter.RecordRequest(Time(Duration(1s) * index / rate), latency).value_or(policy);
-  return policy;
+    count += meter.RecordRequest(Time(Duration(1s) * index / rate), latency) ? 1 : 0;
+  return count;
 }
 
 TEST(LoadMeterTest, PollsOnlyForAHighRateAtALowDepth) {
-  EXPECT_TRUE(ChoosePolicy(20'000, 800us).polls);
-  EXPECT_FALSE(ChoosePolicy(2'000, 800us).polls);
-  EXPECT_FALSE(ChoosePolicy(50'000, 2ms).polls);
-}
-
-TEST(LoadMeterTest, BatchesOnlyAtAHighDepthAndForAFractionOfTheLatency) {
-  EXPECT_EQ(ChoosePolicy(20'000, 800us).batch_interval, Duration::zero());
-  EXPECT_EQ(ChoosePolicy(1'000, 1s).batch_interval, Duration::zero());
-  EXPECT_EQ(ChoosePolicy(50'000, 2ms).batch_interval, 250us);
-  EXPECT_LT(ChoosePolicy(50'000, 1s).batch_interval, 1ms);
+  EXPECT_EQ(CountPollingSamples(20'000, 800us), 1s / LoadMeter::kSampleInterval);
+  EXPECT_EQ(CountPollingSamples(5'000, 800us), 0);
+  EXPECT_EQ(CountPollingSamples(50'000, 2ms), 0);
 }
 
 }  // namespace
