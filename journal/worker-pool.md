@@ -1,5 +1,7 @@
 # One disk beyond one thread
 
+The first design passed single socket calls to workers. [Whole streams](#whole-streams-on-workers) replaced it in 0.6.0.
+
 ## Problem
 
 One disk in memory stopped at 150,000 IOPS, with its thread at 99% and the servers at 30 to 40%. A gateway
@@ -85,3 +87,62 @@ eight files, and why petal does not was not found.
 [The totals](../docs/performance.md) still miss 300,000 IOPS. The loop's thread is 99% busy and 90% of that
 is user space: the generator 21%, AES-GCM and copies 30%, and the rest is spread over misses on 512
 requests' state. On machine A, single runs ranged from 160,000 to 384,000 with the load of its host.
+
+## Whole streams on workers
+
+The goal became 256,000 IOPS and 2 GiB/s. Sockets, wake-ups and the cipher took about three quarters of the disk's thread, and jobs moved only some of that.
+
+| option | outcome |
+|---|---|
+| Divide the segments among threads | Not built. Cuts, leases, the order of requests, rate limits and the handover would span threads, outside the simulator. One NBD connection would still have one thread. |
+| **Move whole connections, with TLS, to event loops on workers** | Chosen. No protocol code sees it. A stream moves by the saved state of the gateway handover, so a light load pays for no hop. |
+
+CPU time alone does not show saturation: a loop at depth 16 is mostly busy with wake-ups. Streams therefore move when an iteration also carries 256 KiB,
+and return below three quarters of the rate at that time.
+
+An idle 32-core AMD EPYC virtual machine (Linux 6.18) ran all gateway variants against the same 6 servers, from `92728e3`. Figures are medians
+of three alternating runs of 0.8 s, on a disk of 64 MiB. fio did not verify data. In parentheses is the gateway's CPU time per request in µs.
+
+| fio, devices in memory | 60/40, 4 connections at depth 64 | writes, 8 at depth 64 | 1 MiB writes (MiB/s) | the same on 4 connections | 1 MiB reads |
+|---|---|---|---|---|---|
+| no workers | 100,000 (10) | 77,000 (13) | 353 (2,584) | 477 | 1,208 (828) |
+| jobs | 107,000 (15) | 88,000 (19) | 463 (2,537) | 600 | 1,204 (1,183) |
+| streams, 2 workers | 124,000 (21) | 106,000 (23) | 490 (3,978) | 673 | 1,031 (2,256) |
+| 4 workers that never poll | 175,000 (23) | 162,000 (26) | 794 (3,732) | 895 | 1,284 (2,111) |
+| 4 that poll for 50 µs | 219,000 (20) | 173,000 (26) | 751 (3,930) | 922 | 1,158 (2,439) |
+| and higher limits | 214,000 (21) | 185,000 (24) | 861 (3,680) | 984 | 1,204 (2,191) |
+
+The last row allowed 1,024 requests a disk and 64 MiB in total. The product has 512 and 48 MiB, which cover these loads.
+[Verified runs](../docs/performance.md#one-disk-and-sequential-transfers) agree. With 16 KiB requests at depth 256, the longest latency at a server's kill
+was 14 to 16 ms against 18 to 20 with jobs, and at its pause 40 to 41 against 41 to 47.
+
+Only NBD reads reach the IOPS goal, and no row reaches 2 GiB/s. Open points:
+
+- A MiB written costs 3.7 ms of gateway CPU time here, so five threads cannot exceed 1.3 GiB/s. More than four workers were not measured.
+- One NBD connection's 1 MiB reads gain nothing, for 1.9 times the CPU time. Its client or socket is probably the limit, since vhost-user gains a third.
+- 4 KiB reads through vhost-user used exactly one core, so the workers did not start. Guest memory is no stream, which halves the counted bytes.
+- As with jobs, a timer does not wait for input that a worker holds.
+
+ThreadSanitizer reported nothing for the streams' tests, or for a gateway with zero thresholds under verified load through a kill and pauses of servers.
+In `cluster up`, it reported a race inside the uninstrumented libcrypto between two handshakes, which was not examined.
+
+### Waiting for events
+
+The same method, on real files. CPU times are the gateway's plus the servers'.
+
+| load | variant | IOPS | CPU (µs) | decision |
+|---|---|---|---|---|
+| 60/40 at depth 16 | sleep | 13,636 | 59 + 179 | |
+| | the gateway polls above 8,000 IOPS and below depth 32 | 15,687 | 63 + 158 | kept |
+| | it also asks the servers to poll | 18,642 | 52 + 300 | rejected: six lightly loaded servers spin for one guest |
+| | always use workers | 13,066 | 177 + 183 | rejected |
+| reads at depth 1 | these four | 3,709 to 3,838 | 254 to 263 + 141 to 148 | no gain: the gateway already polls |
+| 8 disks at depth 32 | sleep | 97,000 | 20 + 37 | |
+| | collect events for 1/8 of the mean latency | 92,000 | 21 + 37 | removed |
+| | for 1/4 | 82,000 | 18 + 40 | removed |
+| | one thread, no workers | 76,000 | 13 + 36 | remains `threads = 1` |
+| 2,000 IOPS | jobs; streams | | 83 + 329; 86 + 324 | |
+| vhost-user writes in memory, no workers | check for a closed socket once per event, not per write | 100,000 against 87,000 | 8.9 against 9.9 | kept |
+
+Wrong guess: that larger batches from the gateway would save a third of the CPU time with 8 disks. The servers' share did not fall. The commit
+"Choose how a gateway thread waits from its load" has that code.
