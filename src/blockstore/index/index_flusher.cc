@@ -32,10 +32,7 @@ void IndexFlusher::SetMemoryLimit(uint64_t limit_bytes) {
 
 void IndexFlusher::HandleRecord() {
   if (!limit_bytes_.has_value()) return;
-  // With a small limit, kMinChangeLogLimit would leave nothing for the cache.
-  const uint64_t change_log_size = state_.GetChangeLogSize() / kEncodedChangeSize * sizeof(Change);
-  const uint64_t other_size = state_.EstimateMemorySize() + space_.EstimateMemorySize() -
-                              change_log_size + std::min(change_log_size, *limit_bytes_ / 8);
+  const uint64_t other_size = state_.EstimateMemorySize() + space_.EstimateMemorySize();
   pager_.GetCache().SetLimit(*limit_bytes_ - std::min(other_size, *limit_bytes_ / 8 * 7));
   if (state_.EstimateLoggedMemorySize() <= GetLoggedLimit() || timer_.IsPending()) return;
   timer_.Start(std::max(kFlushInterval, resume_time_ - loop_.GetTime()), [this] { RunStep(); });
