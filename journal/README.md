@@ -71,6 +71,7 @@ each defect.
 - [Acknowledging a write after one device round](one-round-commit.md)
 - [The event loop and the NBD server](runtime.md)
 - [The formulas behind the timers of 0.4.0](timer-formulas.md)
+- [The leader's failover in batches](batched-failover.md)
 - [The leader at 1,000 servers](leader-scalability.md)
 - [The numbered bugs of 0.4.0](numbered-bugs.md)
 - [The oldest peer is 0.5.0](oldest-peer.md)
