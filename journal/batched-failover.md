@@ -35,6 +35,7 @@ One run each, with two copies. The steps in one row were not measured separately
 | 1. Rules, commands, views, snapshots, counts and TLS handshakes on 8 threads; batches of 1,024 | not within 40 s | 39 | not reached |
 | 2. No scan of the failed rack for each report; batches up to 4,096 | 12.8 s | 3 | 62% of the segments in 41 s |
 | 3. Followers wait 12 ms longer for each MB of state; a hash index in `SegmentSet` | 4.9 s | 0 | 35.5 s |
+| 4. Rarer updates of reservations, and a reused batch buffer; at twice the machine load | 5.9 s | 0 | 58 s |
 
 Parallel decoding, with appending to the stores' sets, shortened the start of a metadata server from 2.2 s to about 1 s.
 
