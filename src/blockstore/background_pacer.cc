@@ -24,7 +24,7 @@ Task<> BackgroundPacer::BeginStep() {
       co_await Sleep(loop_, idle_time_ / kSampleCount);
       const bool is_busy = activity_.IsDeviceBusy();
       const bool has_new_requests = activity_.GetRequestCount() != request_count_;
-      free_sample_count = is_busy && busy_policy_ == BusyPolicy::kWait ? 0 : free_sample_count + 1;
+      free_sample_count = is_busy ? 0 : free_sample_count + 1;
       idle_sample_count = is_busy || has_new_requests ? 0 : idle_sample_count + 1;
     }
   }

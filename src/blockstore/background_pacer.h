@@ -21,17 +21,13 @@ class ForegroundActivity {
   uint64_t request_count_ = 0;
 };
 
-// Schedules the steps of optional work. They run back to back on a device without requests, and
-// take at most 1% of the time of any other.
+// Schedules the steps of optional work. They run back to back on a device without requests, take at
+// most 1% of the time of a lightly loaded one, and do not run on a busy one.
 class BackgroundPacer {
  public:
-  // For a device that nearly always has a request outstanding.
-  enum class BusyPolicy { kRun, kWait };
-
   // See BlockStoreOptions::idle_time.
-  BackgroundPacer(EventLoop& loop, const ForegroundActivity& activity, Duration idle_time,
-                  BusyPolicy busy_policy)
-      : loop_(loop), activity_(activity), idle_time_(idle_time), busy_policy_(busy_policy) {}
+  BackgroundPacer(EventLoop& loop, const ForegroundActivity& activity, Duration idle_time)
+      : loop_(loop), activity_(activity), idle_time_(idle_time) {}
 
   Task<> BeginStep();
   // Returns the duration of the step.
@@ -41,7 +37,6 @@ class BackgroundPacer {
   EventLoop& loop_;
   const ForegroundActivity& activity_;
   const Duration idle_time_;
-  const BusyPolicy busy_policy_;
   Time step_start_time_;
   std::optional<uint64_t> request_count_;  // At the start of the last step.
   Time resume_time_;                       // If requests keep arriving.

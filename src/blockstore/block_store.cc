@@ -72,8 +72,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
                [this](SegmentId segment, std::span<const IndexRecord> records) {
                  Relocate(segment, records);
                }),
-        discarder_({loop, device}, store_->free_space, space_, log_,
-                   MakePacer(BackgroundPacer::BusyPolicy::kWait), options.discard_delay),
+        discarder_({loop, device}, store_->free_space, space_, log_, MakePacer(),
+                   options.discard_delay),
         metadata_scrubber_({loop, device}, *store_, log_, pager_,
                            [this] { UpdateLogReservation(); }) {
     UpdateLogReservation();
@@ -114,8 +114,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   void EnableDefragmentation() override {
     discarder_.Enable();
     if (!defragmenter_)
-      defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_,
-                            MakePacer(BackgroundPacer::BusyPolicy::kRun));
+      defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
   void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
@@ -407,9 +406,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     CommitRecord();
   }
 
-  BackgroundPacer MakePacer(BackgroundPacer::BusyPolicy busy_policy) const {
-    return {loop_, activity_, options_.idle_time, busy_policy};
-  }
+  BackgroundPacer MakePacer() const { return {loop_, activity_, options_.idle_time}; }
 
   void CommitRecord() {
     if (!log_.GetHealth().ok()) return;

@@ -92,36 +92,18 @@ TEST_F(DefragmentationTest, MovesAtMostTwoBlocksForEachWrittenOne) {
   EXPECT_LE(GetStore().GetDefragmentedBytes(), 2 * written_bytes);
 }
 
-TEST_F(DefragmentationTest, FinishesOnABusyDeviceAndTakesLittleOfItsTime) {
-  FillDevice(50);
-  const auto count_reads = [&](Duration duration) {
-    int read_count = 0;
-    for (const Duration end = simulation.GetElapsedTime() + duration;
-         simulation.GetElapsedTime() < end && !HasFailure(); ++read_count) {
-      const uint64_t block = random.DrawBelow(values.size());
-      EXPECT_EQ(ReadValue(block), values[block]);
-    }
-    return read_count;
-  };
-  const int undisturbed_read_count = count_reads(3s);
-  OverwriteAtRandom(300);
-  EXPECT_GT(count_reads(3s), 0.98 * undisturbed_read_count);
-  EXPECT_GT(GetStore().GetDefragmentedBytes(), 0);
-  EXPECT_LT(GetStore().GetDefragmentedBytes(), values.size() * kBlockSize / 2);
-  count_reads(60s);
-  EXPECT_LT(ReadStripes(), 1.2);
-}
-
-TEST_F(DefragmentationTest, TakesLittleTimeFromALightLoad) {
+TEST_F(DefragmentationTest, TakesLittleTimeFromALightLoadAndNoneFromAHeavyOne) {
   FillDevice(50);
   OverwriteAtRandom(300);
   const auto read_for = [&](Duration duration, Duration interval) {
     for (const Duration end = simulation.GetElapsedTime() + duration;
          simulation.GetElapsedTime() < end;) {
       ASSERT_EQ(ReadValue(0), values[0]);
-      simulation.RunFor(interval);
+      if (interval > 0s) simulation.RunFor(interval);
     }
   };
+  read_for(5s, 0s);
+  EXPECT_EQ(GetStore().GetDefragmentedBytes(), 0);
   read_for(3s, 3ms);
   EXPECT_LT(GetStore().GetDefragmentedBytes(), values.size() * kBlockSize / 2);
   read_for(60s, 3ms);
