@@ -33,14 +33,17 @@ and three scans. The device reads include those of the defragmenter.
 
 | | busy IOPS | busy p99, µs | first scan, MiB/s | third scan, MiB/s | its device reads per MiB |
 |---|---|---|---|---|---|
-| no defragmentation while busy | 29,497 (29,374-29,947) | 963 | 296 (287-350) | 515 (369-608) | 251 |
+| **kept:** no defragmentation while busy | 29,497 (29,374-29,947) | 963 | 296 (287-350) | 515 (369-608) | 251 |
 | a scan rewrites the stripes that it has read | 28,291 (26,767-28,901) | 1,028 | 292 (272-493) | 488 (348-552) | 252 |
-| **chosen:** 1% of the time | 27,697 (26,616-31,985) | 1,204 | 512 (425-607) | 665 (413-751) | 219 |
+| 1% of the time | 27,697 (26,616-31,985) | 1,204 | 512 (425-607) | 665 (413-751) | 219 |
 | 10% of the time | 24,605 (23,669-25,165) | 1,499 | 813 (776-1,045) | 1,123 (1,089-1,169) | 99 |
 
 A scan of scattered data is at the device's limit: every block is a read of its own, and the bare disk reads 369 MiB/s (276-463) in random 4 KiB requests.
 Only moving the data helps. 10% would cost a database a sixth of its IOPS for as long as it writes. 1% moves about 2 MiB/s on each device, so a device
-that is overwritten faster stays scattered. The shipped version also leaves 1 s between steps, which the measured one did not.
+that is overwritten faster stays scattered.
+
+**Even 1% failed** (`0c9c71f8`, reverted). On rate-limited devices at 80% load, the longest stall without any fault rose from 72 to 220 ms, in one run each.
+A share of the time does not bound the length of a step. Steps of a few blocks were not tried, so a busy device is still not defragmented.
 
 Rewriting during the scan did not even lower the device reads. Why was not examined; it could never help a first scan.
 
