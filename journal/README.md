@@ -70,6 +70,7 @@ each defect.
 - [Starting beside a bad device](hung-devices.md)
 - [Supervising a local cluster without a supervisor process](local-cluster.md)
 - [TLS and credentials](tls.md)
+- [The I/O path of 0.6.0 against 0.5.0](io-path-results.md)
 - [The black-box checker's exemptions](blackbox-exemptions.md)
 - [The device requests of a lone commit](block-store-commit.md)
 - [The event loop and the NBD server](runtime.md)
