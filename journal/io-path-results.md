@@ -2,7 +2,7 @@
 
 The [intent log](one-round-commit.md), the [gateway's workers](worker-pool.md), [partial blocks](partial-blocks.md) and [large requests](large-requests.md)
 were measured separately. These runs measure them together: `10cfb63` against 0.5.0 (`e850675`), both from `make build`.
-That commit still [defragmented busy devices](defragmentation.md), and precedes a change of the gateway's polling (`05f47a7`, `58fffff`).
+That commit still [defragmented busy devices](large-requests.md), and precedes a change of the gateway's polling (`05f47a7`, `58fffff`).
 
 ## Method
 
