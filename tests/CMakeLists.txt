@@ -11,6 +11,16 @@ if(environment_sources)
   target_link_libraries(petal_simulated_environment INTERFACE petal_simulated_environment_objects)
 endif()
 
+# Runs the GoogleTest program TARGET as SHARD_COUNT concurrent tests.
+function(petal_add_sharded_test target shard_count)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${target}_${index} COMMAND ${target})
+    set_tests_properties(${target}_${index} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
 # Each directory unit/MODULE becomes the executable MODULE_test.
 foreach(module base runtime protocol paxos blockstore metadata storage client gateway loadgen daemon
         cli)
@@ -19,7 +29,11 @@ foreach(module base runtime protocol paxos blockstore metadata storage client ga
     add_executable(${module}_test ${sources})
     target_link_libraries(${module}_test PRIVATE petal_${module} petal_simulated_environment
                           GTest::gmock GTest::gtest_main)
-    add_test(NAME ${module}_test COMMAND ${module}_test)
+    if(module STREQUAL "blockstore")
+      petal_add_sharded_test(${module}_test 4)
+    else()
+      add_test(NAME ${module}_test COMMAND ${module}_test)
+    endif()
   endif()
 endforeach()
 

@@ -27,11 +27,7 @@ add_executable(petal_simulator main.cc)
 target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11
                       petal_allocator)
 
-foreach(index RANGE 7)
-  add_test(NAME scenario_test_${index} COMMAND scenario_test)
-  set_tests_properties(scenario_test_${index} PROPERTIES
-                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${index}")
-endforeach()
+petal_add_sharded_test(scenario_test 16)
 # The suites with a metadata partition run again with tunnels, except for the tests whose subject is
 # a node without any path to the leader.
 set(partition_suites *PartitionTest.* Takeover* PlannedBypass* *SuspectedSurvivorTest.* OwnerOnly*
