@@ -69,7 +69,11 @@ bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
   const ServerLink& link = *endpoint.link;
   if (!endpoint.has_working_device) return false;
   // A reset does not confirm the verdict: an exited process also refuses the next connection.
-  if (!endpoint.is_failure_proven || link.WasReset())
+  // A message refutes it, even before CheckDevices has its answer.
+  const bool has_new_message =
+      !link.IsFailing() &&
+      link.GetAnswerTime() > node_.loop.GetTime() - node_.GetTiming().probe_timeout;
+  if (!endpoint.is_failure_proven || link.WasReset() || has_new_message)
     return endpoint.silence < kSecondServerTimeout;
   // The failure detector has tried the other paths, so this gateway only checks its own.
   return !link.IsFailing() &&
