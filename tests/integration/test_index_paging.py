@@ -10,9 +10,9 @@ from local_cluster import (MIB, RELEASED_VERSIONS, LocalCluster, get_release_bin
 from metrics import sum_metric
 from nbd_io import BLOCK_SIZE, connect_nbd
 
-INDEX_MEMORY = 128 * 1024
+INDEX_MEMORY = 512 * 1024
 # Each block is alone in its page of the index.
-OFFSETS = range(0, 500 * 128 * MIB, 128 * MIB)
+OFFSETS = range(0, 3000 * 128 * MIB, 128 * MIB)
 
 
 def make_block(offset: int, generation: int) -> bytes:

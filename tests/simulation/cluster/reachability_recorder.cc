@@ -64,14 +64,9 @@ void ReachabilityRecorder::TakeSample() {
         time =
             is_healthy && has_path ? std::min(time, simulation_.GetElapsedTime()) : Duration::max();
       };
-      period.is_address_known |= has_leader && registered_servers_.contains(server.GetName());
-      update_time(period.gateway_time, period.is_address_known && has_link(gateway, server));
+      update_time(period.gateway_time, has_link(gateway, server));
       update_time(period.leader_time, has_leader && has_link(server, *leader));
     }
-  }
-  if (leader == nullptr || leader->GetProcess().IsPaused()) return;
-  for (StorageNode& server : cluster_.GetStorageNodes()) {
-    if (has_link(server, *leader)) registered_servers_.insert(server.GetName());
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "runtime/event_loop.h"
@@ -28,8 +27,6 @@ class ReachabilityRecorder {
     Duration leader_time = Duration::max();
     // The sum of both nodes' GetStartCount, which reveals a fault between two samples.
     uint64_t start_count = 0;
-    // The gateway has reached a leader that had reached the server; see P7 in docs/promises.md.
-    bool is_address_known = false;
   };
 
   void ScheduleSample();
@@ -39,7 +36,6 @@ class ReachabilityRecorder {
   SimulatedCluster& cluster_;
   // By the names of the gateway and of the server.
   std::map<std::string, std::map<std::string, Period>> periods_;
-  std::set<std::string> registered_servers_;
   Timer timer_;
 };
 

@@ -1,5 +1,3 @@
-#include <set>
-
 #include "base/coverage.h"
 #include "simulation/seeded_run/episodes.h"
 
@@ -119,13 +117,7 @@ Status RunDamageBesideAbsence(Run& run) {
              return gateway.MatchesPendingWrite(block);
            });
   };
-  // A device that loses both copies of an index leaf is dead, which RunDriveDamage covers.
-  std::set<std::string> damaged_blocks;
-  const auto is_excluded = [&](ByteSpan block) {
-    return may_be_only_copy(block) || (run.config.cluster.storage.memory_budget != nullptr &&
-                                       !damaged_blocks.emplace(AsStringView(block)).second);
-  };
-  DamageDrive(run.random, damaged_node, /*only_corrupts=*/true, is_excluded);
+  DamageDrive(run.random, damaged_node, /*only_corrupts=*/true, may_be_only_copy);
   run.faults.Crash(absent_node);
   run.io_workload.StartBursts();
   run.simulation.RunFor(std::min<Duration>(expulsion_timeout, 30s) + 3s);
