@@ -15,6 +15,7 @@ every metadata server, in which it must continue (P8).
 
 **No rule closes it.** Take two runs. In one, every metadata server is down and no server is added, so P8 requires the gateway to
 acknowledge. In the other, the partition above happens. The gateway and its server receive the same messages in both, so they act
-the same in both, and nothing on the leader's side can stop them. It is therefore a limit of the fault model.
+the same in both, and nothing on the leader's side can stop them. It is therefore a limit of the fault model. The proof does not cover a server
+that could reach the gateway or its server, as in seed 1352 at `22dfc08e`. That case is an open defect.
 
 **Test.** `SoleCopyTest.IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition`.
