@@ -1,7 +1,7 @@
 # The whole-cluster simulator; see docs/simulator.md.
 file(GLOB checker_sources CONFIGURE_DEPENDS checker/*.cc)
 add_library(petal_simulation_checker STATIC ${checker_sources})
-target_link_libraries(petal_simulation_checker PUBLIC petal_simulated_environment petal_protocol
+target_link_libraries(petal_simulation_checker PUBLIC petal_simulated_environment petal_blockstore
                       petal_paxos)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc seeded_run/*.cc)
