@@ -423,6 +423,6 @@ GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
     "close_connections", "fence_paused_gateway", "flip_bits", "flood_reads", "move_forced",
     "move_without_server", "recover_metadata", "return_disk", "reuse_disk_name",
     # A vhost-user disk cannot be shared.
-    "move_shared",
+    "move_shared", "pause_shared_owner",
     # virtio-blk has no ENOSPC, so a write waits for space.
     "fill_devices", "lose_server_when_full")]
