@@ -1,6 +1,6 @@
-# A gateway without a leader misses an added server
+# A gateway without a leader missed an added server
 
-**Found by** simulator seed 50594 of a development build.
+**Found by** simulator seed 50594 of a development build, and seed 1352 at `22dfc08e`.
 
 **Symptom.** A gateway and the last running server are cut from the leader. A new server registers. The gateway goes on acknowledging writes with one copy (P7).
 
@@ -9,13 +9,26 @@ every metadata server, in which it must continue (P8).
 
 | option | result |
 |---|---|
-| Hold writes with one copy once the list is 2 s old | It closes the case, but breaks P8 for a disk on its last server, and for every cluster of one server. |
-| The new server announces itself to its peers, which tell their gateways | Not built. It helps only if the new server reaches that side of the partition, so it narrows the case and leaves it. |
+| Hold writes with one copy once the list is 2 s old | It breaks P8 for a disk on its last server, and for every cluster of one server. |
 | The leader refuses the new server while an owner is unreachable | Those writes get no second copy from that, and lost servers could not be replaced. |
+| A new server announces itself once, to all others | The handshakes are quadratic, and a restart or a partition at that time loses the announcement. |
+| The leader names the possible last servers, and the others keep announcing themselves there | Chosen. |
 
-**No rule closes it.** Take two runs. In one, every metadata server is down and no server is added, so P8 requires the gateway to
-acknowledge. In the other, the partition above happens. The gateway and its server receive the same messages in both, so they act
-the same in both, and nothing on the leader's side can stop them. It is therefore a limit of the fault model. The proof does not cover a server
-that could reach the gateway or its server, as in seed 1352 at `22dfc08e`. That case is an open defect.
+**Fix.** With each answer to a registration or a heartbeat, the leader names the servers that hold the only current replica of an owned segment. It does so if it
+reaches neither that server nor the owner, and for 5 s after any list that admitted one copy. The receiver announces its address there four times a second, also after it has
+lost the leader. The last server passes that on to each gateway that asks it for a path to the leader. The gateway watches the address like those of its list: it holds its writes, gets a
+tunnel through the new server, and continues with two copies. At most 32 servers announce themselves at a time, in turns of 4 s, at up to 32 addresses.
 
-**Test.** `SoleCopyTest.IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition`.
+## What the gateway cannot know
+
+A gateway listens for no other node, so it receives messages only from the addresses that it knows. A storage server is configured with the metadata addresses alone.
+Compare each case with the run in which no server is added, and the metadata servers are down from the start of the partition. P8 requires the gateway to acknowledge in that run.
+
+1. **The new server has not registered,** as in seed 1352, where the only metadata server was paused. It has no address but those of the metadata servers, so the gateway and its server
+   receive the same messages in both runs. It is no member of the cluster either, and could take no write.
+2. **The new server reaches none of the servers that the gateway reaches.** Again every node on the gateway's side receives the same messages in both runs.
+   A working link between the new server and the gateway's host carries nothing, because only the gateway could open a connection on it, and it lacks the address.
+
+So the gateway acts the same in both runs. The simulator's checker exempts these two cases and no other.
+
+**Tests.** `SoleCopyTest.IsolatedGateway...` and `WaitsForAServerThatRegisteredJustBeforeTheLeaderFailed`.

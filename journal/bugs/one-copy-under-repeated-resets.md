@@ -10,4 +10,4 @@ only until the next message arrived on a new connection.
 
 **Fix.** A recent message refutes the verdict too, for the usual 2 s.
 
-**Test.** The seed passes with this change alone, on the same schedule up to that write. There is no scenario yet.
+**Test.** The seed passes with this change alone, on the same schedule up to that write. `SoleCopyTest.AnsweredPingRefutesTheLeadersVerdict` fails without it.

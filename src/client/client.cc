@@ -279,6 +279,8 @@ class ClientNode final : public Client,
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
+    if (request.has_watch_server())
+      return context_.GetSecondServerWatch().AddAnnouncedServer(request.watch_server());
     Responder responder(channel, request);
     if (request.has_find_path())
       return proxy_.AnswerPathQuery(request.find_path(), std::move(responder));

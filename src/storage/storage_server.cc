@@ -20,6 +20,7 @@
 #include "storage/revocation_poller.h"
 #include "storage/scrub/replica_comparison.h"
 #include "storage/scrub/scrubber.h"
+#include "storage/server_announcer.h"
 #include "storage/store_metrics.h"
 #include "storage/store_set.h"
 #include "storage/write_limit_updater.h"
@@ -219,6 +220,7 @@ class StorageNode final : public StorageServer,
         std::ranges::any_of(booted_stores_, &LocalStore::GetId)) {
       co_return absl::FailedPreconditionError("every device is refused: " + results[0].refusal());
     }
+    announcer_.SetTargets(response);
     store_refusals_.clear();
     for (int i = 0; i < results.size(); ++i) {
       ApplyRegistration(*stores[i], results[i], response.server_registration().installation_id());
@@ -271,6 +273,7 @@ class StorageNode final : public StorageServer,
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
     write_limits_.ApplyLimits(response.write_limits());
+    announcer_.SetTargets(response);
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
@@ -283,9 +286,11 @@ class StorageNode final : public StorageServer,
     const auto on_request = [this](Channel& self, const pb::Request& request) {
       if (request.has_find_path())
         return leader_.AnswerPathQuery(request.find_path(), Responder(self, request));
-      if (self.GetPeer().role() == pb::ROLE_STORAGE)
+      if (self.GetPeer().role() != pb::ROLE_STORAGE) return HandleLeaderRequest(self, request);
+      if (!request.has_announce_server())
         return HandlePeerRequest(request, Responder(self, request));
-      HandleLeaderRequest(self, request);
+      announcer_.RecordAnnouncement(self.GetPeer().name(), request.announce_server());
+      Responder(self, request).SendStatus(absl::OkStatus());
     };
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
@@ -314,8 +319,10 @@ class StorageNode final : public StorageServer,
   }
 
   void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
-    if (request.has_find_path())
+    if (request.has_find_path()) {
+      announcer_.ForwardAnnouncements(channel);
       return leader_.AnswerPathQuery(request.find_path(), Responder(channel, request));
+    }
     if (request.has_request_space()) {
       return write_limits_.ForwardSpaceRequest(channel.GetPeer().name(), request,
                                                Responder(channel, request));
@@ -328,7 +335,8 @@ class StorageNode final : public StorageServer,
     }
     if (!request.has_probe()) return HandleRelayedRequest(channel, request);
     const std::string& address = request.probe().address();
-    prober_.AnswerProbe(request.probe(), stores_.IsKnownAddress(address),
+    prober_.AnswerProbe(request.probe(),
+                        stores_.IsKnownAddress(address) || announcer_.IsAnnounced(address),
                         Responder(channel, request));
   }
 
@@ -493,6 +501,7 @@ class StorageNode final : public StorageServer,
   ChannelListener listener_;
   LeaderLink leader_;
   PeerProber prober_{node_, leader_};
+  ServerAnnouncer announcer_{node_, options_.address};
   RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
   DeviceChanger device_changer_{node_.loop, host_, stores_, *this};
   bool is_stopping_ = false;

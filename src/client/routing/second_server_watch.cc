@@ -19,6 +19,7 @@ constexpr Duration kSecondServerTimeout = 2s;
 constexpr Duration kMinWatchInterval = 2ms;
 constexpr Duration kMaxWatchInterval = 100ms;
 constexpr Duration kSoleCopyMemory = 1min;
+constexpr size_t kMaxWatchedEndpointCount = 16384;
 
 }  // namespace
 
@@ -39,6 +40,18 @@ void SecondServerWatch::SetReport(std::optional<pb::ServerReachability> report) 
   }
   PingEndpoints();
   if (has_held_write_) delegate_.CompleteHeldWrites();
+}
+
+void SecondServerWatch::AddAnnouncedServer(const pb::ServerReachability::Endpoint& announced) {
+  if (!report_ || HasEmptyReport() || IsWatching(announced.address()) ||
+      endpoints_.size() >= kMaxWatchedEndpointCount) {
+    return;
+  }
+  MarkCovered("client.announced_server");
+  endpoints_[announced.address()] = {.server = announced.server(),
+                                     .link = &links_.GetLink(announced.address()),
+                                     .ping_time = node_.loop.GetTime()};
+  timer_.StartIfIdle(Duration::zero(), [this] { Poll(); });
 }
 
 void SecondServerWatch::SaveState(pb::SavedSecondServerWatch& saved) const {
@@ -82,8 +95,7 @@ bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
 
 std::string SecondServerWatch::DescribeSecondServer(const std::string& server) const {
   if (!report_) return "";
-  if (report_->reached_servers().empty() && endpoints_.empty())
-    return "the leader last reached other servers";
+  if (HasEmptyReport()) return "the leader last reached other servers";
   for (const std::string& other : report_->reached_servers()) {
     if (other != server) return fmt::format("the leader reaches {}", other);
   }

@@ -34,6 +34,8 @@ class SecondServerWatch {
   // `report` is empty while the leader reaches three or more servers. A leader of 0.5.0 sends none,
   // and decides alone.
   void SetReport(std::optional<pb::ServerReachability> report);
+  // Extends the last report by a server that another storage server has named.
+  void AddAnnouncedServer(const pb::ServerReachability::Endpoint& announced);
 
   // Returns whether `server` may acknowledge alone. If not, CompleteHeldWrites runs later.
   bool AdmitSoleCopy(const std::string& server);
@@ -64,6 +66,9 @@ class SecondServerWatch {
     bool is_checking_devices = false;
   };
 
+  bool HasEmptyReport() const {
+    return report_ && report_->reached_servers().empty() && endpoints_.empty();
+  }
   bool MayReach(const Endpoint& endpoint) const;
   void PingEndpoints();
   // Only its answer ends a silence: a server behind a one-way partition still sends requests.

@@ -161,7 +161,7 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
                          std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_register_server() &&
              request.register_server().name() == channel.GetPeer().name()) {
-    tasks_.Spawn(Respond(servers_.Register(channel.shared_from_this(), request.register_server()),
+    tasks_.Spawn(Respond(RegisterServer(channel.shared_from_this(), request.register_server()),
                          std::move(responder)));
   } else if (request.has_subscribe()) {
     responder.SendStatus(servers_.Subscribe(channel));
@@ -208,6 +208,14 @@ void Leader::HandleClosedChannel(Channel& channel) {
   }
 }
 
+Task<CallResult> Leader::RegisterServer(std::shared_ptr<Channel> channel,
+                                        pb::RegisterServer request) {
+  const std::string name = request.name();
+  CallResult result = co_await servers_.Register(std::move(channel), std::move(request));
+  if (result.ok()) last_servers_.AddAddresses(name, *result);
+  co_return result;
+}
+
 CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat) {
   ServerSession* session = servers_.FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
@@ -243,6 +251,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
   for (const StoreId store : healthy) {
     *response.mutable_write_limits()->add_stores() = context_.space.GetWriteLimit(store);
   }
+  last_servers_.AddAddresses(channel.GetPeer().name(), response);
   return response;
 }
 
@@ -337,6 +346,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     pb::Response response = BuildHeartbeatResponse(servers_, request.gateway_heartbeat());
     *response.mutable_server_reachability() = BuildServerReachability(
         context_, monitor_, servers_, request.gateway_heartbeat().has_sole_copy());
+    last_servers_.RecordReport(response.server_reachability());
     return responder.Send(std::move(response));
   } else if (request.has_probe()) {
     pb::Response response;

@@ -7,6 +7,7 @@
 #include "metadata/leader/admin/backup_writer.h"
 #include "metadata/leader/capacity/space_broker.h"
 #include "metadata/leader/membership/feature_gate.h"
+#include "metadata/leader/membership/last_server_finder.h"
 #include "metadata/leader/membership/state_proof.h"
 #include "metadata/leader/reconfiguration/snapshot_watchdog.h"
 #include "metadata/leader/sessions/successor_queue.h"
@@ -37,6 +38,7 @@ class Leader final : private StateObserver {
 
   void DispatchRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleAdminRequest(std::shared_ptr<Channel> client, pb::AdminRequest request);
+  Task<CallResult> RegisterServer(std::shared_ptr<Channel> channel, pb::RegisterServer request);
   CallResult HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void CheckAbsentReplicas(const pb::ServerHeartbeat::Store& heartbeat, Epoch applied_epoch);
@@ -60,6 +62,7 @@ class Leader final : private StateObserver {
   FeatureGate feature_gate_;
   StateProof proof_{context_, servers_, gateways_};
   BackupWriter backup_writer_{context_, servers_};
+  LastServerFinder last_servers_{context_, monitor_, gateways_};
   FailureDetector detector_;
   Reconciler reconciler_;
   MembershipManager membership_;

@@ -52,9 +52,21 @@ void ReachabilityRecorder::TakeSample() {
     return simulation_.GetNetwork().HasLink(first.GetName(), second.GetName());
   };
   MetadataNode* leader = cluster_.FindLeader();
+  const auto reaches_leader = [&](const SimulatedNode& node) {
+    return leader != nullptr && !leader->GetProcess().IsPaused() && has_link(node, *leader);
+  };
+  // See journal/bugs/isolated-gateway-misses-added-server.md.
+  const auto can_announce = [&](const StorageNode& server, const GatewayNode& gateway) {
+    return std::ranges::any_of(cluster_.GetStorageNodes(), [&](const StorageNode& peer) {
+      return &peer != &server && peer.IsRunning() && has_link(server, peer) &&
+             has_link(gateway, peer);
+    });
+  };
+  for (const StorageNode& server : cluster_.GetStorageNodes()) {
+    if (server.IsRunning() && reaches_leader(server)) registered_servers_.insert(server.GetName());
+  }
   for (GatewayNode& gateway : cluster_.GetGatewayNodes()) {
-    const bool has_leader =
-        leader != nullptr && !leader->GetProcess().IsPaused() && has_link(gateway, *leader);
+    const bool has_leader = reaches_leader(gateway);
     for (StorageNode& server : cluster_.GetStorageNodes()) {
       Period& period = periods_[gateway.GetName()][server.GetName()];
       const uint64_t start_count = gateway.GetStartCount() + server.GetStartCount();
@@ -64,7 +76,11 @@ void ReachabilityRecorder::TakeSample() {
         time =
             is_healthy && has_path ? std::min(time, simulation_.GetElapsedTime()) : Duration::max();
       };
-      update_time(period.gateway_time, has_link(gateway, server));
+      const bool is_registered = registered_servers_.contains(server.GetName());
+      period.is_address_known |= is_registered && has_leader;
+      update_time(period.gateway_time,
+                  is_registered && has_link(gateway, server) &&
+                      (period.is_address_known || can_announce(server, gateway)));
       update_time(period.leader_time, has_leader && has_link(server, *leader));
     }
   }

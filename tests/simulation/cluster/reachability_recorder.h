@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "runtime/event_loop.h"
@@ -27,6 +28,8 @@ class ReachabilityRecorder {
     Duration leader_time = Duration::max();
     // The sum of both nodes' GetStartCount, which reveals a fault between two samples.
     uint64_t start_count = 0;
+    // The gateway has reached a leader that had reached the server.
+    bool is_address_known = false;
   };
 
   void ScheduleSample();
@@ -36,6 +39,8 @@ class ReachabilityRecorder {
   SimulatedCluster& cluster_;
   // By the names of the gateway and of the server.
   std::map<std::string, std::map<std::string, Period>> periods_;
+  // The servers that have had a link to a running leader.
+  std::set<std::string> registered_servers_;
   Timer timer_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/channel.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -12,10 +13,14 @@ namespace {
 class SoleCopyTest : public MirrorScenarioWithServers<2>,
                      public ::testing::WithParamInterface<RequestKind> {
  protected:
+  bool SubmitRequest() {
+    return GetGateway(0).SubmitRequest("disk", {GetParam()},
+                                       [this](const Status& status) { result_ = status; });
+  }
+
   // Leaves a request pending, and checks that reads of other blocks pass it.
   void StartWaitingRequest() {
-    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {GetParam()},
-                                            [this](const Status& status) { result_ = status; }));
+    ASSERT_TRUE(SubmitRequest());
     simulation_.RunFor(20s);
     ASSERT_EQ(result_, std::nullopt);
     ASSERT_EQ(GetState(*right_), "offline");
@@ -43,6 +48,13 @@ class SoleCopyTest : public MirrorScenarioWithServers<2>,
     network_.BlockTunnels(right_->GetName());
     right_->Start();
     simulation_.RunFor(200ms);
+  }
+
+  // Leaves the gateway and `left_` without a path to the leader, and `right_` stopped.
+  void CutLastServerFromLeader() {
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(RunRequest({GetParam()}));
+    cluster_.SplitNetwork({&GetGateway(0), left_});
   }
 
   std::optional<Status> result_;
@@ -156,8 +168,7 @@ TEST_P(SoleCopyTest, ConnectionResetDoesNotConfirmTheLeadersVerdict) {
   network_.BlockTunnels(right_->GetName());
   right_->Start();
   simulation_.RunFor(200ms);
-  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {GetParam()},
-                                          [this](const Status& status) { result_ = status; }));
+  ASSERT_TRUE(SubmitRequest());
   for (int count = 0; count < 20; ++count) {
     simulation_.RunFor(50ms);
     network_.ResetConnections(right_->GetName());
@@ -167,11 +178,74 @@ TEST_P(SoleCopyTest, ConnectionResetDoesNotConfirmTheLeadersVerdict) {
   EXPECT_TRUE(WaitForSuccess(5s));
 }
 
+// The filter has the effect of a reset between the answers to each ping and to check_devices.
+TEST_P(SoleCopyTest, AnsweredPingRefutesTheLeadersVerdict) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest({GetParam(), kBlockSize}));
+  network_.GetOptions().filter_output = [](const std::string&, std::string& bytes) {
+    if (bytes.size() < sizeof(FrameHeader)) return std::string();
+    const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+    if (bytes.size() < sizeof(header) + header.body_size) return std::string();
+    pb::Response response;
+    if (header.type == FrameType::kResponse &&
+        response.ParseFromString(bytes.substr(sizeof(header))) && response.has_working_device()) {
+      bytes.clear();
+    }
+    return std::exchange(bytes, {});
+  };
+  cluster_.BlockMetadataLinks(*right_);
+  network_.BlockTunnels(right_->GetName());
+  right_->Start();
+  simulation_.RunFor(500ms);
+  ASSERT_TRUE(SubmitRequest());
+  ASSERT_FALSE(WaitForSuccess(1s));
+  network_.Heal();
+  EXPECT_TRUE(WaitForSuccess(5s));
+}
+
+TEST_P(SoleCopyTest, IsolatedGatewayUsesAnAddedServerThatItReaches) {
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
+  cluster_.FindLeader()->Kill();
+  simulation_.RunFor(20s);
+  ASSERT_OK(RunRequest({GetParam()}, 5ms));
+  cluster_.AddStorageNode();
+  simulation_.RunFor(1s);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(RunRequest({GetParam()}, 10s));
+  EXPECT_TRUE(HasReached("client.announced_server"));
+}
+
+TEST_P(SoleCopyTest, IsolatedGatewayUsesAnAddedServerOnceItsLastServerCanRelay) {
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
+  StorageNode& added_server = cluster_.AddStorageNode();
+  network_.Partition({added_server.GetName()}, {"gateway-0", left_->GetName()});
+  simulation_.RunFor(10s);
+  added_server.Kill();
+  added_server.Start();
+  simulation_.RunFor(10s);
+  network_.UnblockLink(added_server.GetName(), left_->GetName());
+  network_.UnblockLink(left_->GetName(), added_server.GetName());
+  simulation_.RunFor(2s);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(RunRequest({GetParam()}, 10s));
+}
+
+TEST_P(SoleCopyTest, WaitsForAServerThatRegisteredJustBeforeTheLeaderFailed) {
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
+  cluster_.AddStorageNode();
+  simulation_.RunFor(100ms);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(SubmitRequest());
+  ASSERT_FALSE(WaitForSuccess(10s));
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_TRUE(WaitForSuccess(10s));
+}
+
 // See journal/bugs/isolated-gateway-misses-added-server.md.
 TEST_P(SoleCopyTest, IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(RunRequest({GetParam()}));
-  cluster_.SplitNetwork({&GetGateway(0), left_});
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
   const StorageNode& added_server = cluster_.AddStorageNode();
   network_.Partition({added_server.GetName()}, {"gateway-0", left_->GetName()});
   simulation_.RunFor(5s);

@@ -1,0 +1,63 @@
+#include "storage/server_announcer.h"
+
+#include <algorithm>
+
+#include "protocol/feature_level.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kAnnouncementInterval = 250ms;
+constexpr Duration kAnnouncementLifetime = 5s;
+constexpr size_t kMaxAnnouncementCount = 256;
+
+}  // namespace
+
+void ServerAnnouncer::SetTargets(const pb::Response& response) {
+  const auto& addresses = response.last_server_addresses();
+  std::erase_if(targets_,
+                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
+  for (const std::string& address : addresses) {
+    if (address != address_) targets_.try_emplace(address);
+  }
+  if (!targets_.empty()) timer_.StartIfIdle(Duration::zero(), [this] { SendAnnouncements(); });
+}
+
+void ServerAnnouncer::SendAnnouncements() {
+  pb::Request request;
+  request.set_announce_server(address_);
+  for (auto& [address, connection] : targets_) {
+    connection.Renew(node_, address);
+    Channel& channel = *connection.GetChannel();
+    // The answer keeps the connection from being renewed.
+    if (channel.IsEstablished() && channel.GetPeer().feature_level() >= kFeatureLevelV06)
+      channel.Call(request, kConnectTimeout, [](const CallResult&) {});
+  }
+  if (!targets_.empty()) timer_.Start(kAnnouncementInterval, [this] { SendAnnouncements(); });
+}
+
+void ServerAnnouncer::RecordAnnouncement(const std::string& server_name,
+                                         const std::string& address) {
+  RemoveExpiredAnnouncements();
+  if (announcements_.size() < kMaxAnnouncementCount || IsAnnounced(address))
+    announcements_[address] = {server_name, node_.loop.GetTime()};
+}
+
+void ServerAnnouncer::ForwardAnnouncements(Channel& gateway) {
+  if (gateway.GetPeer().feature_level() < kFeatureLevelV06) return;
+  RemoveExpiredAnnouncements();
+  for (const auto& [address, announcement] : announcements_) {
+    pb::Request request;
+    request.mutable_watch_server()->set_server(announcement.server_name);
+    request.mutable_watch_server()->set_address(address);
+    gateway.Notify(request);
+  }
+}
+
+void ServerAnnouncer::RemoveExpiredAnnouncements() {
+  std::erase_if(announcements_, [now = node_.loop.GetTime()](const auto& entry) {
+    return now - entry.second.receive_time > kAnnouncementLifetime;
+  });
+}
+
+}  // namespace petal
