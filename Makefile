@@ -21,16 +21,17 @@ CLUSTER_OPTIONS ?= --servers 4 --device-size 16G
 PETAL = build/petal --config "$(CLUSTER_DIRECTORY)/petal.toml"
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 PYTEST = /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests
-OPTIONAL_TOOLS = $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
+CONFIGURE = cmake -S . -G Ninja -DPETAL_UNITY=ON \
+	$(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
 	$(if $(shell command -v mold),-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
 
 .PHONY: build package install run stop test test-release test-sanitize test-fuzz lint \
 	build-release build-sanitize build-fuzz unit-release unit-sanitize integration-release \
-	integration-sanitize generated-headers configure-tests build-packages test-packages \
-	build-old-releases
+	integration-sanitize build-packages test-packages build-old-releases
 .NOTPARALLEL:
 
-build: build/build.ninja
+build: build-packages
+	$(CONFIGURE) -B build $(if $(wildcard build/build.ninja),,-DPETAL_BUILD_TESTS=OFF)
 	cmake --build build --parallel $(JOBS) --target petal
 
 package: build
@@ -51,16 +52,16 @@ stop:
 test: test-packages
 	@tests/run-stages
 
-build-release: configure-tests
+build-release: test-packages
+	$(CONFIGURE) -B build -DPETAL_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS)
 
 build-sanitize: test-packages
-	cmake -S . -B build-sanitize -G Ninja -DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
+	$(CONFIGURE) -B build-sanitize -DPETAL_SANITIZE=ON
 	cmake --build build-sanitize --parallel $(JOBS)
 
 build-fuzz: test-packages
-	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON \
-		-DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
+	$(CONFIGURE) -B build-fuzz -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON -DPETAL_SANITIZE=ON
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
 
 build-old-releases: test-packages
@@ -86,17 +87,11 @@ test-fuzz: build-fuzz
 	rm -rf build-fuzz/tests/fuzz/corpus
 	$(CTEST) --test-dir build-fuzz/tests/fuzz
 
-lint: generated-headers
+# clang-tidy compiles each file alone, and so finds the missing includes that a unity build hides.
+lint: test-packages
+	cmake -S . -B build-lint -G Ninja
+	cmake --build build-lint --target generated_sources
 	.ci/lint $(JOBS) $(if $(SINCE),--since $(SINCE),$(FILES))
-
-generated-headers: configure-tests
-	ninja -C build -t targets all | sed -n 's/^\(generated\/.*\.pb\.h\):.*/\1/p' | xargs ninja -C build
-
-configure-tests: test-packages build/build.ninja
-	cmake -S . -B build -DPETAL_BUILD_TESTS=ON
-
-build/build.ninja: | build-packages
-	cmake -S . -B build -G Ninja -DPETAL_BUILD_TESTS=OFF $(OPTIONAL_TOOLS)
 
 build-packages:
 	@packaging/install-packages packaging/build-packages.txt

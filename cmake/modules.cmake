@@ -1,3 +1,6 @@
+# Generates the Protocol Buffers sources without compiling anything.
+add_custom_target(generated_sources)
+
 # petal_add_module(NAME DEPENDENCY...) defines the library petal_NAME from the .cc and .proto files
 # under src/NAME, except main.cc. Generated headers are included as "NAME/FILE.pb.h".
 function(petal_add_module name)
@@ -15,10 +18,12 @@ function(petal_add_module name)
       COMMAND protobuf::protoc --cpp_out=${generated_root} -I${source_root} ${source_root}/${schema}
       DEPENDS ${schema_paths})
     set_source_files_properties(${output}.cc PROPERTIES COMPILE_OPTIONS -w)
+    target_sources(generated_sources PRIVATE ${output}.cc)
     list(APPEND sources ${output}.cc)
   endforeach()
   if(sources)
     add_library(petal_${name} STATIC ${sources})
+    add_dependencies(petal_${name} generated_sources)
     target_link_libraries(petal_${name} PUBLIC ${ARGN})
   else()
     add_library(petal_${name} INTERFACE)
