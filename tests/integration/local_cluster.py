@@ -23,6 +23,8 @@ PORTS_PER_CLUSTER = 40
 PORT_RANGE_COUNT = 25
 # Detects a hang. It is not a speed target.
 TIMEOUT_SECONDS = 180
+# A long command prints these once it has run for a second.
+PROGRESS_LINE = r"[A-Z][a-z]+ing[^:\n]*: .+\n"
 CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")
 
 KIB = 1 << 10
@@ -63,8 +65,9 @@ def get_petal_error(*arguments: object) -> str:
     """Runs a petal command that must fail with a one-line error, and returns that line."""
     result = run_process(PETAL_BINARY, *arguments)
     assert result.returncode in (1, 2), result
-    assert re.fullmatch(r"petal: [^\n]+\n", result.stderr), result.stderr
-    return result.stderr
+    match = re.fullmatch(rf"(?:{PROGRESS_LINE})*(petal: .+\n)", result.stderr)
+    assert match, result.stderr
+    return match[1]
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
