@@ -45,8 +45,12 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     cluster = new_cluster
     create_written_disk(cluster, "--racks", 3, server_count=6)
     racks = {server["name"]: server["rack"] for server in cluster.run_json("server", "list")}
-    for servers in list_copy_sets(cluster, "vm"):
-        assert len({racks[server] for server in servers}) == 3
+    for segment in cluster.run_json("disk", "show", "vm")["segments"]:
+        assert len({racks[replica["server"]] for replica in segment["replicas"]}) == 3
+    # A server that the machine does not schedule in time is bypassed until it answers.
+    wait_until(lambda: all(sorted(map(racks.get, servers)) == ["rack-0", "rack-1", "rack-2"]
+                           for servers in list_copy_sets(cluster, "vm")),
+               "each rack has a current replica of each segment")
     (tmp_path / "image").write_bytes(b"x" * MIB)
     for count in (2, 3):
         cluster.run("disk", "create", f"created-{count}", "--size", "1G", "--copies", count)
@@ -57,8 +61,10 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     disks = [disk["name"] for disk in cluster.run_json("disk", "list") if disk["name"] != "vm"]
     assert len(disks) == 6
     for disk in disks:
-        assert has_copies(cluster, disk, int(disk.split("-")[1])), disk
-    assert list_problem_kinds(cluster) == set()
+        count = int(disk.split("-")[1])
+        assert cluster.run_json("disk", "show", disk)["copy_count"] == count
+        wait_until(lambda: has_copies(cluster, disk, count), f"{disk} has {count} current copies")
+    wait_until(lambda: list_problem_kinds(cluster) == set(), "no problem is reported")
 
     create = ("disk", "create", "new", "--size", "1G")
     assert "--copies" in cluster.get_error(*create, "--copies", 1)
