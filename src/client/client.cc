@@ -99,6 +99,12 @@ class ClientNode final : public Client,
     return absl::FailedPreconditionError("a metadata recovery has replaced one of its disks");
   }
 
+  bool HasRestoredRequests() override {
+    return std::ranges::any_of(sessions_.GetSessions(), [](const auto& entry) {
+      return entry.second.HasRestoredRequests();
+    });
+  }
+
   std::vector<std::string> ListConnectedServers() const override {
     return petal::ListConnectedServers(context_);
   }

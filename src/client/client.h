@@ -104,6 +104,9 @@ class Client : public DiskDirectory {
 
   // Fails if this client has no state worth continuing.
   virtual Status CheckSavable() const = 0;
+  // A handover repeats the device reads of unfinished requests, so a rapid series would starve
+  // them. The next one must wait while this holds, which is for at most 2 s after the last.
+  virtual bool HasRestoredRequests() = 0;
   // The addresses of the storage servers that have answered on a direct connection.
   virtual std::vector<std::string> ListConnectedServers() const = 0;
   // Returns Unavailable while a connection is still being opened; call it again until then. Fails

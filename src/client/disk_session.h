@@ -69,6 +69,8 @@ class DiskSession {
   }
   Request& GetRestoredRequest(DiskRequestId id) { return pipeline_.GetRestoredRequest(id); }
   void ResumeRestoredRequests();
+  // See Client::HasRestoredRequests.
+  bool HasRestoredRequests() const;
 
  private:
   void SubmitAdmitted(Request& request);
@@ -120,6 +122,8 @@ class DiskSession {
   // False only if every segment has been handed over and has two members.
   bool may_lack_members_ = true;
   Time last_request_time_;
+  // When this process took the session over.
+  Time resume_time_;
   // Since when those pings have had too few answers; Time::max() while none are sent.
   Time storage_silence_start_ = Time::max();
   // The servers that it needs do not answer, so it leaves the disk to the other gateways.

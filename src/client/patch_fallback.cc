@@ -26,6 +26,16 @@ void ConvertToWrite(SegmentWrite& patch, ByteSpan base) {
   patch.needs_base = false;
 }
 
+// The empty write takes the patch's version, so that the later writes can be applied.
+void ConvertToEmptyWrite(SegmentWrite& patch, const Status& error) {
+  patch.request->status.Update(error);
+  patch.blocks.end = patch.blocks.begin;
+  patch.data = {};
+  patch.operation = IoOperation::kZero;
+  patch.patch_offset = 0;
+  patch.needs_base = false;
+}
+
 }  // namespace
 
 bool PatchFallback::AcceptsPatches() const {
@@ -37,7 +47,8 @@ bool PatchFallback::AcceptsPatches() const {
          context_.GetLoop().GetEventTime() >= resume_time_;
 }
 
-void PatchFallback::HandleRefusal() {
+void PatchFallback::HandleRefusal(Member& member, uint64_t sequence) {
+  member.refused_patch_sequence = sequence;
   resume_time_ = context_.GetLoop().GetEventTime() + kPatchSuspensionTime;
   for (SegmentWrite& write : writer_.GetWrites())
     write.needs_base = write.operation == IoOperation::kPatch;
@@ -64,24 +75,34 @@ void PatchFallback::FinishRead(uint64_t read_id, const Status& status, ByteSpan 
   if (patch == writes.end()) return;
   patch->base_read_id = 0;
   if (writer_.IsSuspended()) return;
-  if (patch == writes.begin()) has_lost_base_ = absl::IsDataLoss(status) && patch->is_sent;
   if (status.ok()) {
     MarkCovered("client.convert_patch");
     ConvertToWrite(*patch, base);
-  } else if (absl::IsDataLoss(status) && !patch->is_sent) {
-    // No later write has been sent in this generation either, so they may be renumbered.
-    MarkCovered("client.drop_patch");
-    StatusCallback on_done = std::move(patch->on_done);
-    writes.erase(patch);
-    on_done(status);
+  } else if (absl::IsDataLoss(status) && patch == writes.begin()) {
+    HandleLostBase(*patch, status);
   }
   send_writes_();
 }
 
-// A read reports no loss while a replica is absent. That matters here: the replica may have applied
-// the patch to the last intact copy, and a new generation would abandon that write.
+// A read reports no loss while a replica is absent, so the members are all the replicas.
+void PatchFallback::HandleLostBase(SegmentWrite& patch, const Status& error) {
+  const uint64_t sequence = write_set_.GetWatermark() + 1;
+  const auto has_refused = [&](const Member& member) {
+    return member.refused_patch_sequence == sequence;
+  };
+  const auto has_applied = [&](const Member& member) {
+    return member.durable_sequence >= sequence;
+  };
+  if (std::ranges::all_of(write_set_.GetMembers(), has_refused)) {
+    MarkCovered("client.drop_patch");
+    ConvertToEmptyWrite(patch, error);
+  } else if (std::ranges::any_of(write_set_.GetMembers(), has_applied)) {
+    lost_sequence_ = sequence;
+  }
+}
+
 bool PatchFallback::NeedsNewGeneration() const {
-  return has_lost_base_ && write_set_.IsOwned() && !writer_.IsIdle() &&
+  return lost_sequence_ > write_set_.GetWatermark() && write_set_.IsOwned() && !writer_.IsIdle() &&
          writer_.GetWrites().front().needs_base;
 }
 

@@ -22,15 +22,17 @@ class PatchFallback {
   // Returns whether every member can be expected to apply a new patch.
   bool AcceptsPatches() const;
   // Call it for IoResult::kNeedsBlock, and then ReadBaseBlocks.
-  void HandleRefusal();
-  void HandleViewChange() { has_lost_base_ = false; }
+  void HandleRefusal(Member& member, uint64_t sequence);
+  void HandleViewChange() { lost_sequence_ = 0; }
   // Starts or repeats the reads that patches wait for. The result is that of SegmentReader::Add.
   bool ReadBaseBlocks();
-  // A patch that was sent can never be applied, and only a new generation lets it fail.
+  // A member has applied a patch and lost the result, and the others have lost its base block.
   bool NeedsNewGeneration() const;
 
  private:
   void FinishRead(uint64_t read_id, const Status& status, ByteSpan base);
+  // `patch` is the first unfinished write.
+  void HandleLostBase(SegmentWrite& patch, const Status& error);
 
   ClientContext& context_;
   WriteSet& write_set_;
@@ -38,8 +40,8 @@ class PatchFallback {
   SegmentReader& reader_;
   Callback send_writes_;
   Time resume_time_;
-  // Under the present view, no replica had an intact base block for the first unfinished write.
-  bool has_lost_base_ = false;
+  // Of the patch for which NeedsNewGeneration holds under the present view; otherwise 0.
+  uint64_t lost_sequence_ = 0;
 };
 
 }  // namespace petal

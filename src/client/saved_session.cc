@@ -10,6 +10,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kPossibleStallAge = 500ms;
+constexpr Duration kRestoredRequestTimeout = 2s;
 
 void SaveError(const RequestError& error, pb::SavedSession::RequestError& saved) {
   *saved.mutable_status() = Encode(error.status);
@@ -119,7 +120,13 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
   if (saved.has_other_error()) statistics.other_error = RestoreError(saved.other_error());
 }
 
+bool DiskSession::HasRestoredRequests() const {
+  return context_.GetLoop().GetTime() < resume_time_ + kRestoredRequestTimeout &&
+         HasRequestBefore(resume_time_);
+}
+
 void DiskSession::ResumeRestoredRequests() {
+  resume_time_ = context_.GetLoop().GetTime();
   UpdateChainShares();
   pipeline_.RepeatReservations();
   for (Segment& segment : segments_) segment.ResumeSending();

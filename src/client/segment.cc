@@ -119,7 +119,7 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
       return RetryUnless(reader_.HandleReply(member, reply, payload));
     case IoOperation::kPatch:
       if (member != nullptr && reply.result == IoResult::kNeedsBlock) {
-        patch_fallback_.HandleRefusal();
+        patch_fallback_.HandleRefusal(*member, reply.tag.sequence);
         RetryUnless(patch_fallback_.ReadBaseBlocks());
       }
       [[fallthrough]];

@@ -59,7 +59,7 @@ bool SegmentWriter::Send() {
           .blocks = write.blocks,
           .layer = write.operation == IoOperation::kFill ? kBaseLayer : write.layer,
           .flags = write.patch_offset << IoRequest::kPatchOffsetShift};
-      if (member.is_refusing || write.needs_base || !write_set_.Send(member, request, write.data)) {
+      if (member.is_refusing || !write_set_.Send(member, request, write.data)) {
         has_sent_all = false;
         break;
       }

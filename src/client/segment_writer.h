@@ -19,7 +19,7 @@ struct SegmentWrite {
   IoOperation operation = IoOperation::kWrite;
   // For kPatch: the offset of `data` in its block.
   uint32_t patch_offset = 0;
-  // The patch is not sent again before PatchFallback has converted it.
+  // PatchFallback must convert the patch.
   bool needs_base = false;
   // Not 0 while the read for that is pending.
   uint64_t base_read_id = 0;

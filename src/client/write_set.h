@@ -35,6 +35,8 @@ struct Member {
   Time retry_time;
   // The last write for which it had no space.
   uint64_t no_space_sequence = 0;
+  // The last patch for which it has answered IoResult::kNeedsBlock.
+  uint64_t refused_patch_sequence = 0;
 
   // See IoReply::kBlockLimitShift.
   uint32_t block_limit = 0;

@@ -51,7 +51,7 @@ enum class IoResult : uint16_t {
   kBusy = 4,         // The store declines a read that has kMayDeclineFlag.
   kNoSpace = 5,      // As kRetry, for a write that the device has no space for.
   kOutOfBounds = 6,  // As kRetry, for a write that needs a newer DiskView.write_grant.
-  kNeedsBlock = 7,   // The replica cannot read the base block of a kPatch.
+  kNeedsBlock = 7,   // The replica lacks the base block of a kPatch, and will never apply it.
 };
 
 // The fields of a request that its reply repeats, so that a gateway needs no table of requests.

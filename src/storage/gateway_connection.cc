@@ -241,21 +241,15 @@ bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoReq
   return true;
 }
 
-void GatewayConnection::WaitForBaseBlocks(Channel& channel, Replica& replica,
-                                          const IoRequest& request, ByteSpan data,
+void GatewayConnection::WaitForBaseBlocks(Replica& replica, const IoRequest& request, ByteSpan data,
                                           Time arrival_time) {
   LocalStore& store = replica.GetStore();
-  const bool has_all_blocks = replica.IsCurrent() && replica.GetProgress().IsComplete();
-  if (request.tag.operation == IoOperation::kPatch && !has_all_blocks)
-    return SendReply(channel, &store, {request.tag, IoResult::kNeedsBlock});
   StartPollingIfAsked(store, request);
   pending_bytes_ += GetDeferredBytes(request, data);
   replica.GetPatchQueue().Enqueue(
       request, data,
       [self = shared_from_this(), &store, arrival_time](const IoRequest& write, ByteSpan blocks) {
-        const bool lacks_base = write.tag.operation == IoOperation::kPatch;
-        self->ResumeRequest(store, write, blocks, arrival_time,
-                            lacks_base ? IoResult::kNeedsBlock : IoResult::kOk);
+        self->ResumeRequest(store, write, blocks, arrival_time, IoResult::kOk);
       });
 }
 
@@ -333,8 +327,8 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kWhiteout:
     case IoOperation::kFill:
     case IoOperation::kPatch:
-      if (replica->GetPatchQueue().MustQueue(request, replica->GetProgress().last.sequence))
-        return WaitForBaseBlocks(channel, *replica, request, data, arrival_time);
+      if (replica->GetPatchQueue().MustQueue(request, data, replica->IsCurrent()))
+        return WaitForBaseBlocks(*replica, request, data, arrival_time);
       // A retry of a write that is already applied changes nothing.
       if (tag.operation != IoOperation::kFill &&
           stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&

@@ -42,8 +42,8 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   bool DeferUntilIndexIsResident(LocalStore& store, const IoRequest& request, ByteSpan data,
                                  Time arrival_time);
   // Passes a write through the PatchQueue of `replica`.
-  void WaitForBaseBlocks(Channel& channel, Replica& replica, const IoRequest& request,
-                         ByteSpan data, Time arrival_time);
+  void WaitForBaseBlocks(Replica& replica, const IoRequest& request, ByteSpan data,
+                         Time arrival_time);
   // Dispatches a deferred request if `result` is kOk, and otherwise replies with `result`.
   void ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data, Time arrival_time,
                      IoResult result);

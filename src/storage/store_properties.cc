@@ -8,6 +8,8 @@ namespace petal {
 namespace {
 
 constexpr int kMaxBootCount = 56;
+// The limit of BlockStore::SetProperties.
+constexpr size_t kMaxPropertiesSize = 2 * kKiB;
 
 // `boot` is the last on its device. `counter` may be of an earlier one, if the device has run on
 // another machine since.
@@ -126,6 +128,10 @@ void StoreProperties::RaiseHighestEpoch(Epoch epoch) {
   Save();
 }
 
-void StoreProperties::Save() { device_.store->SetProperties(message_.SerializeAsString()); }
+void StoreProperties::Save() {
+  while (message_.ByteSizeLong() > kMaxPropertiesSize && !GetRefusedPatches().empty())
+    GetRefusedPatches().RemoveLast();
+  device_.store->SetProperties(message_.SerializeAsString());
+}
 
 }  // namespace petal

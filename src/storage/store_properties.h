@@ -49,6 +49,8 @@ class StoreProperties {
 
   // As GetScrubState.
   pb::RecoveryHints& GetRecoveryHints() { return *message_.mutable_recovery_hints(); }
+  // As GetScrubState. Save drops the last entries if the properties exceed their size limit.
+  auto& GetRefusedPatches() { return *message_.mutable_refused_patches(); }
 
   // Ends the incarnation, so that no replica serves until a leader above `epoch` registers it.
   void Fence(Epoch epoch) {

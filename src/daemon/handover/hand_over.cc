@@ -27,6 +27,8 @@ constexpr Duration kHandoverAcceptRetryDelay = 100ms;
 
 Status CheckThreadSavable(int /*thread_index*/, Gateway& gateway) {
   PETAL_RETURN_IF_ERROR(gateway.GetClient().CheckSavable());
+  if (gateway.GetClient().HasRestoredRequests())
+    return absl::UnavailableError("a request from before the last handover is unfinished");
   return gateway.HasTransientConnections() ? absl::UnavailableError("a connection is transient")
                                            : absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "protocol/io_messages.h"
@@ -11,19 +12,25 @@
 
 namespace petal {
 
-// Converts each kPatch of one replica into a kWrite, by reading its base block. Later writes wait
-// here too, because a replica applies them in order. See docs/partial-blocks.md.
+// Extends the data of each kPatch of one replica to the whole block, by reading its base block.
+// Later writes wait here too, because a replica applies them in order. See docs/partial-blocks.md.
 class PatchQueue {
  public:
-  // Runs from the event loop. `request` is still a kPatch if its base block could not be read.
+  // Runs from the event loop. For a kPatch, `data` is the whole block, or empty if the read failed.
   using Continuation = absl::AnyInvocable<void(const IoRequest& request, ByteSpan data)>;
 
-  explicit PatchQueue(LocalStore& store) : store_(store), timer_(store.GetContext().node.loop) {}
+  PatchQueue(LocalStore& store, SegmentId segment);
 
-  // `last_sequence` is that of the replica's last write.
-  bool MustQueue(const IoRequest& write, uint64_t last_sequence) const;
-  // Copies `data`. For a kPatch, the replica must be current and complete.
+  // `is_current` is the state of the replica.
+  bool MustQueue(const IoRequest& write, ByteSpan data, bool is_current) const;
+  // Copies `data`.
   void Enqueue(const IoRequest& write, ByteSpan data, Continuation on_ready);
+
+  // Returns whether `patch`, the replica's next write, may be applied with `data`. A refusal also
+  // holds for its duplicates, so that the owner can give its version to another write.
+  bool AdmitPatch(const IoRequest& patch, ByteSpan data);
+  // Returns the block of the replica's next write, if that is a refused patch.
+  std::optional<uint64_t> GetRefusedBlock() const;
 
  private:
   struct Entry {
@@ -34,10 +41,20 @@ class PatchQueue {
     bool is_reading = false;
   };
 
+  struct Refusal {
+    // The replica's last write at that time.
+    Version last;
+    uint64_t block = 0;
+  };
+
+  const ReplicaProgress& GetProgress() const { return store_.GetBlocks().GetProgress(segment_); }
+  void SaveRefusal(const Refusal& refusal);
   void ReleaseReadyEntries();
   void AbandonReads();
 
   LocalStore& store_;
+  const SegmentId segment_;
+  std::optional<Refusal> refusal_;
   // The callbacks of the reads hold weak pointers.
   std::deque<std::shared_ptr<Entry>> entries_;
   Timer timer_;

@@ -292,6 +292,8 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   const uint64_t last_sequence = GetProgress().last.sequence;
   if (request.tag.sequence <= last_sequence) return IoResult::kOk;
   if (request.tag.sequence != last_sequence + 1) return IoResult::kRetry;
+  if (request.tag.operation == IoOperation::kPatch && !patch_queue_.AdmitPatch(request, data))
+    return IoResult::kNeedsBlock;
 
   store_.TrimChangesIfScarce();
   if (entry_->IsMerging() && !GetProgress().IsComplete() && store_.IsMetadataScarce()) {

@@ -125,7 +125,7 @@ class Replica {
   // The versions between which logged_writes_ lie.
   std::pair<Version, Version> logged_versions_;
   std::unique_ptr<Healer> healer_;
-  PatchQueue patch_queue_{store_};
+  PatchQueue patch_queue_{store_, id_};
   // At most one sync or catch-up.
   TaskScope repair_;
 };

@@ -57,6 +57,7 @@ Task<> GatewayNode::HandOver() {
     co_await Sleep(process, 5ms);
     status = successor->ConnectToServers(servers);
   } while (absl::IsUnavailable(status) && process.GetTime() < deadline);
+  while (instance_->client->HasRestoredRequests()) co_await Sleep(process, 5ms);
   if ((status.ok() || absl::IsUnavailable(status)) && instance_->client->CheckSavable().ok()) {
     ReplaceClient(std::move(successor));
   }

@@ -46,6 +46,15 @@ TEST_F(GatewayHandoverTest, ReturnedReplicaOfAnIdleDiskHearsFromTheSuccessor) {
   ASSERT_OK(cluster_.WaitUntilHealthy());
 }
 
+TEST_F(GatewayHandoverTest, RequestsOnSlowDrivesFinishDuringBackToBackHandovers) {
+  for (const StorageNode* node : {left_, right_})
+    node->GetDrives().front()->GetOptions() = {.min_latency = 70ms, .max_latency = 70ms};
+  GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 512, 2 * kBlockSize});
+  GetGateway(0).SubmitRequest("disk", kReadFirstBlock);
+  for (int count = 0; count < 2; ++count) ASSERT_OK(HandOver());
+  EXPECT_TRUE(GetGateway(0).ListPendingRequests().empty());
+}
+
 TEST_F(GatewayHandoverTest, ThrottledRequestsKeepTheirOrder) {
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 10"));
   simulation_.RunFor(1s);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -113,9 +115,47 @@ TEST_F(PatchTest, PatchOfLostBlockFailsAndLaterWritesContinue) {
   cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
   CorruptFirstBlock(*left_);
   CorruptFirstBlock(*right_);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
   EXPECT_EQ(RunRequest(kSectorWrite, 1s).code(), StatusCode::kDataLoss);
   EXPECT_TRUE(HasReached("client.drop_patch"));
   ASSERT_OK(RunRequest(kOtherBlockWrite, 20ms));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(PatchTest, RefusedPatchIsNotAppliedAfterATransientReadError) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  network_.SetLinkLatency(GetGateway(0).GetName(), right_->GetName(), 10ms);
+  for (Duration error_time = 1ms; error_time < 60ms; error_time += 8ms) {
+    for (const StorageNode* node : {left_, right_})
+      GetDrive(*node).GetOptions().read_error_probability = 1;
+    GetGateway(0).SubmitRequest("disk", kSectorWrite);
+    simulation_.RunFor(error_time);
+    GetDrive(*left_).GetOptions() = {};
+    simulation_.RunFor(100ms);
+    GetDrive(*right_).GetOptions() = {};
+    ASSERT_OK(ReadEachCopy());
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    simulation_.RunFor(10s);  // The segment accepts patches again.
+  }
+  EXPECT_TRUE(HasReached("client.drop_patch"));
+}
+
+TEST_F(PatchTest, PatchFailsIfItsResultAndTheOtherBaseAreDamaged) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_, kSectorWrite));
+  DriveBlock base;
+  FillWritePattern(1, 0, base);
+  for (const auto& [index, block] : GetDrive(*left_).CopyImage()) {
+    if (std::equal(base.begin(), base.begin() + kPatchSize, block->begin()))
+      GetDrive(*left_).FlipBit(index * kBlockSize);
+  }
+  network_.Heal();
+  ASSERT_OK(RunRequest(kOtherBlockWrite));
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_OK(ReadEachCopy());
@@ -129,16 +169,41 @@ TEST_F(PatchTest, AbsentReplicaKeepsTheLastIntactCopyThatItHasPatched) {
   EXPECT_TRUE(GetGateway(0).ListPendingRequests().empty());
 }
 
-TEST_F(PatchTest, GatewayRestartEndsTheWaitForALostReplica) {
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+TEST_F(PatchTest, KnownBugOtherWritesWaitForTheLastIntactCopy) {
   CorruptFirstBlock(*right_);
   ASSERT_NO_FATAL_FAILURE(PatchLeftReplicaAndKillIt());
-  GetGateway(0).Kill();
-  GetGateway(0).Start();
-  simulation_.RunFor(1s);
-  EXPECT_EQ(RunRequest(kSectorWrite, 5s).code(), StatusCode::kDeadlineExceeded);
-  ASSERT_OK(RunRequest(kOtherBlockWrite));
+  const bool is_served = RunRequest(kOtherBlockWrite, 5s).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  ASSERT_OK(ReadEachCopy());
 }
+
+// The parameter is whether the server with the damaged copy restarts together with the gateway.
+class AbandonedPatchTest : public PatchTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    PatchTest::SetUp();
+    CorruptFirstBlock(*right_);
+    ASSERT_NO_FATAL_FAILURE(PatchLeftReplicaAndKillIt());
+    simulation_.RunFor(1s);
+    GetGateway(0).Kill();
+    if (GetParam()) right_->Kill();
+    right_->Start();
+    GetGateway(0).Start();
+    simulation_.RunFor(10s);
+  }
+};
+
+TEST_P(AbandonedPatchTest, GatewayRestartKeepsTheLastIntactCopy) { ASSERT_OK(ReadEachCopy()); }
+
+TEST_P(AbandonedPatchTest, OperatorCanGiveUpTheLastIntactCopy) {
+  cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(ReadDisk());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, AbandonedPatchTest, testing::Bool());
 
 class PatchDuringUpgradeTest : public MirrorScenario {
  protected:
