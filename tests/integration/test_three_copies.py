@@ -226,6 +226,8 @@ def test_full_cluster_restores_three_copies_after_the_loss_of_two_servers(
     assert 0.85 * empty_usable_bytes < length < 1.02 * empty_usable_bytes
     assert "no room" in cluster.get_error("server", "drain", "storage-0")
     lost_servers = list_copy_sets(cluster, "vm")[0][:2]
+    # A server that is bypassed as slow would be a third failure. Moves may be under way.
+    wait_until(lambda: min(map(len, list_copy_sets(cluster, "vm"))) >= 3, "no server is bypassed")
     cluster.kill_nodes(*lost_servers)
     write_pattern(uri, seed=2)
     wait_until(lambda: cluster.run_json("status")["health"] == "ok", "the data is re-mirrored")
