@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
@@ -83,8 +84,8 @@ struct PlacementInput {
   // The disks' sizes are changing, so an imbalance counts only if the slot counts show it too.
   bool are_sizes_changing = false;
 
-  // Derived from `disks`, without entries of 0.
-  std::map<TemplateId, uint32_t> template_disk_counts;
+  // Derived from `disks`, without empty entries or entries of 0.
+  std::map<TemplateId, absl::btree_set<DiskId>> template_disks;
   absl::btree_map<StoreId, uint32_t> store_slot_counts;
   // The sum of each device's slots. Unlike the devices' reports, these are all of the same age.
   absl::flat_hash_map<StoreId, uint64_t> store_slot_bytes;

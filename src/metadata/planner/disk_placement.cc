@@ -73,11 +73,11 @@ bool IsBelowTemplateBudget(const ClusterModel& model, const PlacementInput& inpu
   size_t same_size_slots = slot_count;
   size_t same_size_positions = slot_count;
   auto ring = model.rings.begin();
-  for (const auto& [id, disk_count] : input.template_disk_counts) {
+  for (const auto& [id, disks] : input.template_disks) {
     while (ring->id != id) ++ring;
-    all_slots += disk_count * ring->servers.size();
+    all_slots += disks.size() * ring->servers.size();
     if (ring->servers.size() != slot_count) continue;
-    same_size_slots += size_t{disk_count} * slot_count;
+    same_size_slots += disks.size() * slot_count;
     same_size_positions += slot_count;
   }
   return same_size_positions * all_slots <= model.GetPositionBudget() * same_size_slots;
@@ -164,8 +164,8 @@ Status CheckServerCount(const ClusterModel& model, uint32_t slot_count, uint32_t
 std::vector<StoreId> ChooseDevices(ClusterModel& model, const PlacementInput& input,
                                    const Ring& ring) {
   std::vector<const PlacementDisk*> ring_disks;
-  for (const auto& [id, disk] : input.disks) {
-    if (disk.ring_template == ring.id) ring_disks.push_back(&disk);
+  if (const auto disks = input.template_disks.find(ring.id); disks != input.template_disks.end()) {
+    for (const DiskId id : disks->second) ring_disks.push_back(&input.disks.at(id));
   }
   std::vector<StoreId> slots;
   absl::flat_hash_map<StoreId, double> position_loads;
@@ -194,9 +194,9 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input, 
       if (model.rings[ring].servers.size() != slot_count) continue;
       std::optional<RingScore> score = ScoreRing(model, model.rings[ring], copy_count);
       if (!score) continue;
-      const auto disk_count = input.template_disk_counts.find(model.rings[ring].id);
-      if (disk_count != input.template_disk_counts.end()) {
-        score->density_sum *= 1 + kTieBreakWeight * disk_count->second;
+      const auto disks = input.template_disks.find(model.rings[ring].id);
+      if (disks != input.template_disks.end()) {
+        score->density_sum *= 1 + kTieBreakWeight * static_cast<double>(disks->second.size());
       }
       if (!best || *score < best->first) best = {*score, ring};
     }

@@ -13,6 +13,12 @@ void DecrementCount(Map& counts, typename Map::key_type key) {
   if (--entry->second == 0) counts.erase(entry);
 }
 
+void RemoveFromTemplate(PlacementInput& input, TemplateId id, DiskId disk) {
+  absl::btree_set<DiskId>& disks = input.template_disks.at(id);
+  disks.erase(disk);
+  if (disks.empty()) input.template_disks.erase(id);
+}
+
 PlacementDisk& GetDisk(PlacementInput& input, DiskId disk) {
   const auto entry = input.disks.find(disk);
   PETAL_CHECK(entry != input.disks.end());
@@ -95,13 +101,13 @@ void MoveServerToRack(PlacementInput& input, ServerId server, uint32_t rack) {
 
 void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& placement) {
   if (!placement.new_template_servers.empty()) {
-    PETAL_CHECK(!input.template_disk_counts.contains(placement.ring_template));
+    PETAL_CHECK(!input.template_disks.contains(placement.ring_template));
     input.ring_templates[placement.ring_template] = placement.new_template_servers;
   }
   PETAL_CHECK(input.ring_templates.contains(placement.ring_template));
   PETAL_CHECK(!input.disks.contains(disk));
   input.disks[disk] = BuildPlacedDisk(input, placement);
-  ++input.template_disk_counts[placement.ring_template];
+  input.template_disks[placement.ring_template].insert(disk);
   for (const StoreId store : placement.slots) ++input.store_slot_counts[store];
 }
 
@@ -109,8 +115,8 @@ void RemovePlacedDisk(PlacementInput& input, DiskId disk) {
   SetPlacedDiskBytes(input, disk, 0);
   const PlacementDisk& removed = GetDisk(input, disk);
   for (const StoreId store : removed.slots) DecrementCount(input.store_slot_counts, store);
-  DecrementCount(input.template_disk_counts, removed.ring_template);
-  if (!input.template_disk_counts.contains(removed.ring_template)) {
+  RemoveFromTemplate(input, removed.ring_template, disk);
+  if (!input.template_disks.contains(removed.ring_template)) {
     input.ring_templates.erase(removed.ring_template);
   }
   input.disks.erase(disk);
@@ -120,9 +126,9 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change) 
   for (const auto& [id, servers] : change.ring_templates) input.ring_templates[id] = servers;
   for (const auto& [disk, id] : change.disk_templates) {
     TemplateId& ring_template = GetDisk(input, disk).ring_template;
-    DecrementCount(input.template_disk_counts, ring_template);
+    RemoveFromTemplate(input, ring_template, disk);
     ring_template = id;
-    ++input.template_disk_counts[id];
+    input.template_disks[id].insert(disk);
   }
   for (auto move = change.slot_moves.begin(); move != change.slot_moves.end();) {
     const DiskId id = move->disk;
@@ -135,9 +141,8 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change) 
       disk.third_homes = FindThirdHomes(input, disk);
     });
   }
-  std::erase_if(input.ring_templates, [&](const auto& entry) {
-    return !input.template_disk_counts.contains(entry.first);
-  });
+  std::erase_if(input.ring_templates,
+                [&](const auto& entry) { return !input.template_disks.contains(entry.first); });
 }
 
 }  // namespace petal

@@ -138,8 +138,8 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
   }();
   double bytes = 0;
   double slot_count = 0;
-  for (const auto& [id, count] : input.template_disk_counts) {
-    rings[GetIndex(ring_indexes, id)].disks.reserve(count);
+  for (const auto& [id, members] : input.template_disks) {
+    rings[GetIndex(ring_indexes, id)].disks.reserve(members.size());
   }
   disks.reserve(input.disks.size());
   for (const auto& [id, disk] : input.disks) {

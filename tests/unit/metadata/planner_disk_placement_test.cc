@@ -53,9 +53,9 @@ TEST(PlaceDiskTest, SharesEquallyDenseTemplatesEvenly) {
   for (const uint32_t server_count : {16, 32}) {
     PlannerCluster cluster({.server_count = server_count});
     cluster.CreateDisks(64, 0);
-    const auto& disk_counts = cluster.input.template_disk_counts;
-    for (const auto& [id, disk_count] : disk_counts) {
-      EXPECT_NEAR(disk_count, 64.0 / disk_counts.size(), 1) << server_count;
+    const auto& templates = cluster.input.template_disks;
+    for (const auto& [id, disks] : templates) {
+      EXPECT_NEAR(disks.size(), 64.0 / templates.size(), 1) << server_count;
     }
   }
 }
@@ -153,7 +153,7 @@ TEST(PlacementInputTest, RebuildsAndRemovesDerivedCounts) {
     AddPlacedDisk(rebuilt, id, {.ring_template = disk.ring_template, .slots = disk.slots});
   }
   EXPECT_EQ(rebuilt.store_slot_counts, cluster.input.store_slot_counts);
-  EXPECT_EQ(rebuilt.template_disk_counts, cluster.input.template_disk_counts);
+  EXPECT_EQ(rebuilt.template_disks, cluster.input.template_disks);
 
   for (const auto& [id, disk] : cluster.input.disks) RemovePlacedDisk(rebuilt, id);
   EXPECT_TRUE(rebuilt.ring_templates.empty());
