@@ -39,6 +39,7 @@ struct Options {
   FleetShape fleet;
   DiskShape disks;
   std::set<std::string> faults = kFaults;
+  bool has_empty_followers = false;
   uint32_t base_port = 7400;
   uint32_t timeout_seconds = 120;
   uint32_t election_timeout_ms = Timing::kDefaultElectionTimeout / 1ms;
@@ -281,6 +282,10 @@ Task<Status> InstallInitialState(UringLoop& loop, const Options& options,
   paxos::Configuration& configuration = *snapshot.mutable_configuration();
   configuration.set_group_id(loop.GetRandom() | 1);
   for (const std::string& address : cluster.metadata_addresses) {
+    if (options.has_empty_followers && !configuration.voters().empty()) {
+      configuration.add_vacant_addresses(address);
+      continue;
+    }
     paxos::Voter& voter = *configuration.add_voters();
     voter.set_address(address);
     voter.set_member_id(loop.GetRandom() | 1);
@@ -329,6 +334,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--snapshots-per-disk", options.disks.snapshots_per_disk);
   app.add_option("--copies", options.disks.copy_count)->check(CLI::Range(2, 3));
   app.add_option("--faults", options.faults)->check(CLI::IsMember(petal::leader_load::kFaults));
+  app.add_flag("--empty-followers", options.has_empty_followers,
+               "starts four metadata servers without data, as after `petal metadata recover`");
   app.add_option("--threads", options.fleet.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--base-port", options.base_port, "each server takes a port above it");
   app.add_option("--timeout-seconds", options.timeout_seconds, "for each phase");
