@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "cli/credentials/authority.h"
+#include "cli/local/layout.h"
 #include "daemon/credential_files.h"
 
 namespace petal::leader_load {
@@ -19,18 +20,21 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
                              const FleetShape& shape)
     : cluster_(cluster), shape_(shape), shared_(shape.server_count) {
   const Authority authority = Authority::Open(directory).value();
-  std::vector<std::shared_ptr<const TlsContext>> contexts;
+  const auto get_credential_path = [&](uint32_t index) {
+    return directory / (GetServerName(index) + ".pem");
+  };
   for (uint32_t index = 0; index < shape.server_count; ++index) {
-    const std::filesystem::path path = directory / (GetServerName(index) + ".pem");
+    const std::filesystem::path path = get_credential_path(index);
     PETAL_CHECK(exists(path) || authority.IssueToPath("storage", GetServerName(index), path).ok());
     shared_.is_running.try_emplace(shape.GetAddress(index));
-    contexts.push_back(TlsContext::Create(ReadCredentialFile(path, "").value()).value());
   }
   std::latch created(shape.thread_count);
   for (uint32_t index = 0; index < shape.thread_count; ++index) {
     Worker& worker = workers_.emplace_back();
     worker.index = index;
     worker.thread = std::jthread([&worker, &created] {
+      // Separate machines do not contend for the locks of one OpenSSL library context.
+      OSSL_LIB_CTX_set0_default(OSSL_LIB_CTX_new());
       worker.loop = UringLoop::Create().value();
       created.count_down();
       worker.loop->Run();
@@ -42,10 +46,13 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   created.wait();
   RunOnWorkers([&](Worker& worker) {
     for (uint32_t index = worker.index; index < shape.server_count; index += shape.thread_count) {
+      const auto context =
+          TlsContext::Create(ReadCredentialFile(get_credential_path(index), "").value()).value();
       worker.hosts.push_back(
-          {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
+          {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, context)});
     }
-    worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster.tls);
+    worker.gateway_network = std::make_unique<TlsNetwork>(
+        *worker.loop, LoadClusterWithCredential(GetClusterConfigPath(directory)).value().tls);
     for (uint32_t index = worker.index; index < shape.gateway_count; index += shape.thread_count) {
       worker.gateways.emplace_back(Node{*worker.loop, *worker.gateway_network, cluster,
                                         pb::ROLE_GATEWAY, GetGatewayName(index)},

@@ -68,7 +68,12 @@ Task<Status> EmulatedGateway::Register(Channel& channel) {
 pb::Request EmulatedGateway::BuildHeartbeat() {
   pb::Request request;
   request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
+  request.mutable_gateway_heartbeat()->set_server_sample_size(server_sample_size_);
   return request;
+}
+
+void EmulatedGateway::HandleHeartbeatResponse(const pb::Response& response) {
+  if (response.has_server_sample()) server_sample_size_ = response.server_sample().addresses_size();
 }
 
 void EmulatedGateway::ApplyUpdate(const pb::MapUpdate& update) {

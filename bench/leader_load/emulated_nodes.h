@@ -96,6 +96,7 @@ class EmulatedGateway final : private LeaderLink::Delegate {
   pb::Request BuildHeartbeat() override;
   void ApplyUpdate(const pb::MapUpdate& update) override;
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
+  void HandleHeartbeatResponse(const pb::Response& response) override;
   Task<> CommitSnapshot(pb::DiskView disk);
   // Updates unserved_ and failed_servers_.
   void CheckView(const SegmentView& view);
@@ -116,6 +117,7 @@ class EmulatedGateway final : private LeaderLink::Delegate {
   absl::flat_hash_map<std::string, FailedServer> failed_servers_;
   // Every store that a view has named.
   absl::flat_hash_set<StoreId> used_stores_;
+  uint32_t server_sample_size_ = 0;
   uint64_t checked_kill_count_ = 0;
   SegmentProgress progress_;
   LeaderLink leader_{node_, *this};

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kReconnectInterval = 20ms;
 constexpr Duration kSilenceTimeout = 500ms;
+constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kPathTestInterval = 5s;
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 
@@ -20,9 +21,21 @@ void PaxosTransport::Connect(const std::string& address, Peer& peer) {
     if (absl::IsFailedPrecondition(status)) on_refused_(address);
     if (absl::IsAborted(status) && channel.IsEstablished()) CheckMember(address);
   }});
+  peer.watcher.Spawn(WatchConnection(peer));
+}
+
+Task<> PaxosTransport::WatchConnection(Peer& peer) {
+  const Duration timeout = node_.GetTiming().ScaleLeaderTimeout(kSilenceTimeout);
+  Time deadline = peer.connect_time + 2 * timeout;
+  while (peer.channel->IsOpen() && !peer.channel->IsEstablished()) {
+    // The handshake may be queued behind those of all nodes, and a new one would be the last again.
+    if (peer.channel->IsHandshaking())
+      deadline = peer.connect_time + 2 * timeout + kHandshakeTimeout;
+    if (node_.loop.GetTime() >= deadline) peer.channel->Close();
+    co_await Sleep(node_.loop, timeout);
+  }
   // After a partition, a new connection works at once where TCP would still be backing off.
-  peer.watcher.Spawn(CloseWhenSilent(node_.loop, peer.channel,
-                                     node_.GetTiming().ScaleLeaderTimeout(kSilenceTimeout)));
+  co_await CloseWhenSilent(node_.loop, peer.channel, timeout);
 }
 
 void PaxosTransport::CheckMember(const std::string& address) {

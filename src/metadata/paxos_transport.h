@@ -31,6 +31,7 @@ class PaxosTransport final : public paxos::Transport {
   };
 
   void Connect(const std::string& address, Peer& peer);
+  Task<> WatchConnection(Peer& peer);
 
   Node& node_;
   std::function<void(const std::string&)> on_refused_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/paxos_transport.h"
 #include "protocol/channel.h"
 #include "protocol/geometry.h"
 #include "simulation/scenarios/closed_loop.h"
@@ -88,6 +89,31 @@ TEST_F(StormTest, NodesFollowANewLeaderAtOnceOnTheirKeptConnections) {
   ASSERT_OK(load.Stop());
   EXPECT_LT(load.GetMaxLatency(), 200ms);
   EXPECT_EQ(GetCoverageCounts()["leader_finder.announcement"], kServerCount + 1);
+}
+
+TEST_F(StormTest, PaxosConnectionWaitsBehindAQueueOfHandshakes) {
+  SimulatedProcess busy_process{simulation_, "busy"};
+  const ClusterOptions& options = cluster_.GetConfig().cluster;
+  Node sender{process_, process_.GetNetwork(), options, pb::ROLE_METADATA, "reporter:1"};
+  Node receiver{busy_process, busy_process.GetNetwork(), options, pb::ROLE_METADATA, "busy:1"};
+  network_.GetIdentity("reporter") = {"metadata", sender.name};
+  network_.GetIdentity("busy") = {"metadata", receiver.name};
+  bool has_received = false;
+  std::vector<std::shared_ptr<Channel>> channels;
+  const auto listener = receiver.network.Listen("busy:1", [&](std::unique_ptr<Stream> stream) {
+    const auto channel = channels.emplace_back(Channel::Accept(receiver, std::move(stream)));
+    channel->SetHandlers({.on_frame = [&](Channel&, FrameType, ByteSpan) { has_received = true; }});
+    channel->SetReadingPaused(true);
+    busy_process.StartTimer(3s, [queued = channel.get()] { queued->SetReadingPaused(false); });
+  });
+  ASSERT_OK(listener.status());
+  PaxosTransport transport(sender, [](const std::string&) {});
+  for (int tick = 0; tick < 80; ++tick) {
+    transport.SendMessage("busy:1", "heartbeat");
+    simulation_.RunFor(50ms);
+  }
+  EXPECT_TRUE(has_received);
+  EXPECT_EQ(channels.size(), 1);
 }
 
 TEST_F(StormTest, SparesNeedNoNewConnectionOfTheGateway) {
