@@ -32,7 +32,7 @@ Status CheckInstall(SegmentId segment, BlockRange blocks, LayerRange layers,
   const BlockRecord* previous = nullptr;
   for (const BlockRecord& record : records) {
     if (record.block < blocks.begin || record.block >= blocks.end || record.layer < layers.begin ||
-        record.layer >= layers.end || record.kind > RecordKind::kWhiteout ||
+        record.layer >= layers.end || record.kind > RecordKind::kLost ||
         (previous != nullptr &&
          std::tie(previous->block, previous->layer) >= std::tie(record.block, record.layer))) {
       return absl::InvalidArgumentError(fmt::format(

@@ -247,7 +247,7 @@ void BlockReader::FinishRequest(Request& request) {
 
 bool BlockReader::IsIntact(const Request& request, size_t slot_index) {
   const Slot& slot = request.slots[slot_index];
-  if (!slot.entry.HasData()) return slot.entry.GetKind() != RecordKind::kDamaged;
+  if (!slot.entry.HasData()) return !IsUnreadable(slot.entry.GetKind());
   return !slot.has_read_error &&
          ComputeDataChecksum(request.segment, slot.block, request.buffer.GetBlocks(slot_index)) ==
              slot.entry.checksum;

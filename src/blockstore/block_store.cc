@@ -8,6 +8,7 @@
 #include "blockstore/index/index_flusher.h"
 #include "blockstore/index/index_queries.h"
 #include "blockstore/index/layer_groups.h"
+#include "blockstore/index/orphan_reclaimer.h"
 #include "blockstore/index/replica_queries.h"
 #include "blockstore/index/snapshot_queries.h"
 #include "blockstore/log/checkpointer.h"
@@ -108,6 +109,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
   uint64_t GetMetadataErrorCount() const override {
     return store_->repairs.size() + metadata_scrubber_.GetErrorCount();
+  }
+  std::vector<std::pair<SegmentId, BlockRange>> TakeLostRanges() override {
+    return pager_.TakeLostRanges();
   }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
   void LimitIndexMemory(uint64_t limit_bytes) override { flusher_.SetMemoryLimit(limit_bytes); }
@@ -336,8 +340,12 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   }
   void CommitIndexRecord(ByteVector& record) override {
     AppendRecord(record);
-    if (LoadStruct<RecordHeader>(record).type == RecordType::kStoreLeaves) space_.DrainFreeQueue();
+    if (LoadStruct<RecordHeader>(record).type != RecordType::kPatchLeaf) space_.DrainFreeQueue();
   }
+  void HandleAddedLocations(std::span<const Location> locations) override {
+    orphan_reclaimer_.MarkReachable(locations);
+  }
+  void HandleLostLeaf() override { orphan_reclaimer_.SchedulePass(); }
   void RemoveReplica(SegmentId segment) override {
     checkpointer_.HandleReplicaDeletion(segment);
     BeginRecord(record_, RecordType::kDeleteReplica, segment);
@@ -375,6 +383,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         entry = {IndexEntry::kDamagedLocation, record.checksum};
       } else if (record.kind == RecordKind::kWhiteout) {
         entry = {IndexEntry::kWhiteoutLocation};
+      } else if (record.kind == RecordKind::kLost) {
+        log_.UpgradeFormat(kMaxFormatVersion);
+        entry = {IndexEntry::kLostLocation};
       }
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }
@@ -473,6 +484,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   Discarder discarder_;
   StoreGrower grower_{{loop_, hang_detector_}, *store_, log_, space_};
   MetadataScrubber metadata_scrubber_;
+  OrphanReclaimer orphan_reclaimer_{loop_, state_, log_, pager_};
 };
 
 }  // namespace

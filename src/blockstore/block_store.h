@@ -140,6 +140,8 @@ class BlockStore {
   virtual bool IsScrubbingMetadata() const = 0;
   // The errors that Open and the scrubs since have found.
   virtual uint64_t GetMetadataErrorCount() const = 0;
+  // Returns the blocks of the index leaves that it has found lost since the last call.
+  virtual std::vector<std::pair<SegmentId, BlockRange>> TakeLostRanges() = 0;
 
   // Runs `on_done` once every earlier mutation is durable, and no damage can make recovery take it
   // for a torn write. Callbacks run in order.
@@ -216,7 +218,7 @@ class BlockStore {
   // Reads.
 
   // Reads each block's record with the highest layer at or below `layer`; zeros if there is none.
-  // Fails with DataLoss on a checksum mismatch, a device read error or a kDamaged record.
+  // Fails with DataLoss on a checksum mismatch, a device read error, or a kDamaged or kLost record.
   virtual void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) = 0;
 
   // Reads the records of all layers in `ranges`, which are ascending and disjoint. A record that
@@ -244,8 +246,8 @@ class BlockStore {
   virtual std::vector<ZeroRun> ListZeroRuns(SegmentId segment, BlockRange blocks,
                                             size_t max_run_count) const = 0;
 
-  // Returns the blocks with a record that was installed as kDamaged, ascending. It needs no
-  // resident index, but without one includes nearby blocks.
+  // Returns the blocks with a record that was installed as kDamaged or kLost, ascending. It needs
+  // no resident index, but without one includes nearby blocks.
   virtual std::vector<BlockRange> ListDamagedBlocks(SegmentId segment) const = 0;
 
   struct RangeEnd {

@@ -102,7 +102,8 @@ Task<> MetadataScrubber::VerifyLeaves(SegmentId segment) {
     }
     // The blocks of a leaf that was rewritten meanwhile may have been reused.
     const Leaf* const leaf = find_leaf(reference.first_block).leaf;
-    if (is_intact || leaf == nullptr || leaf->header.address != reference.address) continue;
+    if (leaf == nullptr || leaf->header.address != reference.address) continue;
+    if (is_intact && (leaf->cached == nullptr || !leaf->cached->is_lost)) continue;
     pager_.RewriteLeaf(segment, reference.first_block, /*is_damaged=*/true);
     const Status status = co_await pager_.LoadBlocks(segment, entry.blocks);
     if (!status.ok()) co_return;

@@ -22,7 +22,7 @@ class MetadataScrubber {
   // Does nothing while a pass runs. A pass ends once its repairs are durable.
   void StartPass();
   bool IsRunning() const { return tasks_.GetTaskCount() != 0; }
-  uint64_t GetErrorCount() const { return error_count_ + pager_.GetRepairCount(); }
+  uint64_t GetErrorCount() const { return error_count_ + pager_.GetDamagedLeafCount(); }
   // Returns whether recovery could need a log block that a pass has not found intact.
   bool NeedsCheckpoint() const {
     return log_.GetCheckpointState().replay_start.position < damaged_log_end_;

@@ -87,7 +87,7 @@ void StoreState::ApplyLocationChanges(ByteSpan record, FreeQueue& freed) {
 void StoreState::ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed) {
   if (type == RecordType::kStoreLeaves) {
     reader.ReadBytes(reader.Read<uint32_t>() * sizeof(IndexRecord));
-  } else if (type != RecordType::kPatchLeaf) {
+  } else if (type != RecordType::kPatchLeaf && type != RecordType::kFreeOrphans) {
     return;
   }
   paged_locations_.ApplyChanges(reader, freed);
@@ -103,6 +103,7 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   if (header.type == RecordType::kLocationsImage)
     return paged_locations_.DecodeChunk(reader) && reader.IsValid();
   ReadLocationChanges(header.type, reader, freed);
+  if (header.type == RecordType::kFreeOrphans) return reader.IsValid();
 
   const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
   if (is_new) position->second = (replicas_[header.segment] = std::make_unique<Replica>()).get();

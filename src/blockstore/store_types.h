@@ -23,7 +23,14 @@ enum class RecordKind : uint8_t {
   // Reads as zeros and has no data, but is otherwise kept, copied and compared as kData is. A clone
   // hides its parent with it, because a tombstone without local data below it may be dropped.
   kWhiteout = 3,
+  // The index leaf was lost, so the block's content in this layer group is unknown: it may have had
+  // any record, or none. Reads fail.
+  kLost = 4,
 };
+
+inline bool IsUnreadable(RecordKind kind) {
+  return kind == RecordKind::kDamaged || kind == RecordKind::kLost;
+}
 
 // The content of one block in one layer, as it is copied between replicas.
 struct BlockRecord {

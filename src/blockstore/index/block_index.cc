@@ -102,6 +102,12 @@ void BlockIndex::PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed)
   });
 }
 
+void BlockIndex::PutLostRecords(BlockRange blocks, Layer layer) {
+  UpdatePages(blocks, true, [layer](IndexPage& page, const BlockMask& mask) {
+    mask.ForEach([&](uint32_t offset) { page.Put(offset, layer, {IndexEntry::kLostLocation}); });
+  });
+}
+
 void BlockIndex::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
                        FreeQueue& freed) {
   while (!records.empty()) {

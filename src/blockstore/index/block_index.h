@@ -59,7 +59,7 @@ class BlockIndex {
     return true;
   }
 
-  // Calls `function(std::span<const IndexEntry>)` for all records other than tombstones.
+  // Calls `function(std::span<const IndexEntry>)` for all records with data, and some others.
   template <typename Function>
   void ForEachEntryChunk(Function function) const {
     for (const auto& [page_index, run] : runs_) {
@@ -70,6 +70,8 @@ class BlockIndex {
   // See IndexPage::PutEntries. The blocks must lie within one page.
   void PutEntries(uint64_t first_block, Layer layer, ByteSpan entries);
   void PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed);
+  // Adds a kLost record for each of `blocks`, which have no data in `layer`.
+  void PutLostRecords(BlockRange blocks, Layer layer);
   // Replaces one record and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint64_t block, Layer layer, IndexEntry entry);
   // Stores `records` in order, and erases the records that they hide. Adjacent ones of the same
@@ -100,8 +102,8 @@ class BlockIndex {
   bool DecodePages(ByteReader& reader, FreeQueue& freed);
 
  private:
-  // Consecutive identical pages. A run of several holds only tombstones, so that zeroing a large
-  // range takes constant memory.
+  // Consecutive identical pages. A run of several holds only tombstones and kLost records, so that
+  // a large range of those takes constant memory.
   struct PageRun {
     uint32_t page_count = 1;
     IndexPage page;

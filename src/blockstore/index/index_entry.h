@@ -10,15 +10,17 @@ struct IndexEntry {
   static constexpr Location kDamagedLocation = 0;
   static constexpr Location kZeroLocation = 1;
   static constexpr Location kWhiteoutLocation = 2;
+  static constexpr Location kLostLocation = 3;
 
   Location location = kZeroLocation;
   uint32_t checksum = 0;
 
-  bool HasData() const { return location > kWhiteoutLocation; }
+  bool HasData() const { return location > kLostLocation; }
 
   RecordKind GetKind() const {
     if (HasData()) return RecordKind::kData;
     if (location == kWhiteoutLocation) return RecordKind::kWhiteout;
+    if (location == kLostLocation) return RecordKind::kLost;
     return location == kZeroLocation ? RecordKind::kZero : RecordKind::kDamaged;
   }
 };

@@ -64,6 +64,16 @@ std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
   return std::nullopt;
 }
 
+BlockMask PageLayer::SelectRecords(RecordKind kind) const {
+  BlockMask selected;
+  if (entries.GetSize() == data_block_count) return selected;
+  uint32_t entry_index = 0;
+  stored.ForEach([&](uint32_t offset) {
+    if (entries[entry_index++].GetKind() == kind) selected.Add(offset);
+  });
+  return selected;
+}
+
 uint32_t PageLayer::GetEncodedSize() const {
   return sizeof(layer) + stored.GetEncodedSize() + tombstones.GetEncodedSize() +
          entries.GetSize() * sizeof(IndexEntry);

@@ -16,7 +16,7 @@ static_assert(kPageBlockCount == EntryArray::kMaxSize);
 struct PageLayer {
   Layer layer = 0;
   uint32_t data_block_count = 0;
-  BlockMask stored;  // kData and kDamaged records.
+  BlockMask stored;  // The records other than tombstones.
   BlockMask tombstones;
   EntryArray entries;  // One for each member of `stored`, ascending.
 
@@ -26,6 +26,8 @@ struct PageLayer {
     return entries.GetSize() == kPageBlockCount ? offset : stored.CountBelow(offset);
   }
   std::optional<IndexEntry> Find(uint32_t offset) const;
+  // Returns the records of `kind`, which is neither kData nor kZero.
+  BlockMask SelectRecords(RecordKind kind) const;
   uint32_t GetEncodedSize() const;
 };
 

@@ -114,16 +114,16 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
   reads_by_leaf_.erase(read.entry.leaf);
   if (read.is_rewrite_requested) --pending_rewrite_count_;
 
+  const bool is_lost = result == LeafReadResult::kLost;
   Status status;
   if (result == LeafReadResult::kDeviceFailing) {
     status = MakeLeafError(read.segment, read.entry.blocks);
     backlog_.insert(read.segment);
     backlog_timer_.Cancel();
-  } else if (result == LeafReadResult::kLost || !UseLeafBlock(read, buffer.GetBlocks(0))) {
-    MarkCovered("blockstore.leaf_lost");
+  } else if (is_lost ? !UseLostLeaf(read) : !UseLeafBlock(read, buffer.GetBlocks(0))) {
     status = MakeLeafError(read.segment, read.entry.blocks);
     log_.Fail(status);
-  } else if (read.is_rewrite_requested || read.is_damaged) {
+  } else if (read.is_damaged ? !is_lost : read.is_rewrite_requested) {
     RewriteLeaf(read.segment, read.entry.blocks.begin, read.is_damaged);
   }
   for (const std::shared_ptr<Lookup>& lookup : read.lookups) {
@@ -145,7 +145,31 @@ bool IndexPager::UseLeafBlock(const LeafRead& read, ByteSpan block) {
     partial_index = cache_.DecodeRecords(entry, block, *needed);
     if (!partial_index.has_value()) return false;
   }
-  BlockIndex& index = partial_index ? *partial_index : entry.leaf->cached->index;
+  ServeLookups(read, partial_index ? *partial_index : entry.leaf->cached->index);
+  return true;
+}
+
+bool IndexPager::UseLostLeaf(const LeafRead& read) {
+  MarkCovered("blockstore.leaf_lost");
+  const LeafEntry& entry = read.entry;
+  const LeafAddress& address = entry.leaf->header.address;
+  if (lost_leaves_.emplace(address.locations[0], address.checksum).second)
+    lost_ranges_.emplace_back(read.segment, entry.blocks);
+  // The oldest pending mutation has the finest layer groups.
+  const Replica& replica = state_.GetReplica(read.segment);
+  const std::vector<PendingMutation>& pending = replica.leaves.GetPendingMutations();
+  const auto oldest = std::ranges::find_if(pending, [&entry](const PendingMutation& each) {
+    return AreOverlapping(each.mutation.blocks, entry.blocks);
+  });
+  if (!cache_.InsertLostLeaf(read.segment, entry,
+                             oldest == pending.end() ? replica.layers : oldest->live_layers))
+    return false;
+  ServeLookups(read, entry.leaf->cached->index);
+  return true;
+}
+
+void IndexPager::ServeLookups(const LeafRead& read, BlockIndex& index) {
+  const LeafEntry& entry = read.entry;
   auto next = read.lookups.begin();
   const auto serve_lookups_before = [&](uint64_t sequence) {
     for (; next != read.lookups.end() && (*next)->sequence < sequence; ++next) {
@@ -157,7 +181,6 @@ bool IndexPager::UseLeafBlock(const LeafRead& read, ByteSpan block) {
   } else {
     serve_lookups_before(UINT64_MAX);
   }
-  return true;
 }
 
 BlockRange IndexPager::GetResidentPrefix(SegmentId segment, BlockRange blocks) const {
@@ -273,6 +296,10 @@ void IndexPager::RewriteLeaf(SegmentId segment, uint64_t block, bool is_damaged)
   if (LeafRead* const read = FetchLeaf(segment, GetDirectory(segment), block, entry)) {
     if (!std::exchange(read->is_rewrite_requested, true)) ++pending_rewrite_count_;
     read->is_damaged |= is_damaged;
+    return;
+  }
+  if (is_damaged && entry.leaf->cached->is_lost) {
+    if (!cache_.IsPinned(segment, entry.blocks)) cache_.RemoveLeaf(*entry.leaf);
     return;
   }
   if (is_damaged) {

@@ -14,6 +14,9 @@ namespace petal::blockstore {
 //
 // A mutation never waits for a leaf: it stays pending until the leaf is resident, and is then
 // settled. A lookup that misses keeps its position among the pending mutations.
+//
+// A leaf without an intact copy shows kLost records. Only a mutation or the flush of its delta
+// makes those durable, because a later read may succeed.
 class IndexPager {
  public:
   // Receives a part of the visited blocks, and must not call the pager.
@@ -27,8 +30,12 @@ class IndexPager {
   LeafCache& GetCache() { return cache_; }
   LeafWriter& GetWriter() { return writer_; }
   uint64_t GetReadCount() const { return read_count_; }
-  // The leaves that it has rewritten because of a damaged copy.
-  uint64_t GetRepairCount() const { return repair_count_; }
+  // The leaves that it has rewritten because of a damaged copy, or has found lost.
+  uint64_t GetDamagedLeafCount() const { return repair_count_ + lost_leaves_.size(); }
+  // See BlockStore::TakeLostRanges.
+  std::vector<std::pair<SegmentId, BlockRange>> TakeLostRanges() {
+    return std::exchange(lost_ranges_, {});
+  }
   // The calls of RewriteLeaf that wait for a read.
   uint64_t GetPendingRewriteCount() const { return pending_rewrite_count_; }
   std::optional<Time> GetOldestReadTime() const;
@@ -63,7 +70,8 @@ class IndexPager {
 
   // Call after each mutation of `segment`.
   void HandleMutation(SegmentId segment);
-  // See LeafWriter::RewriteLeaf. Reads the leaf of `block` first if necessary.
+  // See LeafWriter::RewriteLeaf. Reads the leaf of `block` first if necessary. With
+  // `is_damaged`, a lost leaf is only evicted, so that its next use reads it again.
   void RewriteLeaf(SegmentId segment, uint64_t block, bool is_damaged);
 
  private:
@@ -95,8 +103,10 @@ class IndexPager {
   LeafRead* FetchLeaf(SegmentId segment, const LeafDirectory& directory, uint64_t block,
                       LeafEntry& entry);
   Task<> RunRead(std::list<LeafRead>::iterator position);
-  // Serves the lookups, and settles the leaf. Returns false if it is malformed.
+  // These serve the lookups, and settle the leaf. They return false if it is malformed.
   bool UseLeafBlock(const LeafRead& read, ByteSpan block);
+  bool UseLostLeaf(const LeafRead& read);
+  void ServeLookups(const LeafRead& read, BlockIndex& index);
   void RunCompletions();
   void ReleaseRequestedPins();
   // Settles the mutations that span many leaves, a few leaves at a time.
@@ -114,6 +124,9 @@ class IndexPager {
   absl::flat_hash_map<const Leaf*, LeafRead*> reads_by_leaf_;
   uint64_t read_count_ = 0;
   uint64_t repair_count_ = 0;
+  // The first location and the checksum of each leaf that it has found lost.
+  std::set<std::pair<Location, uint32_t>> lost_leaves_;
+  std::vector<std::pair<SegmentId, BlockRange>> lost_ranges_;
   uint64_t pending_rewrite_count_ = 0;
   uint64_t handled_sequence_;
   std::set<SegmentId> backlog_;

@@ -57,7 +57,7 @@ std::optional<Layer> FindChecksum(const IndexView& index, uint64_t block, LayerR
   std::optional<Layer> found;
   VisitRecords(index, {block, block + 1}, [&](uint64_t, Layer layer, IndexEntry entry) {
     if (layer >= layers.begin && layer < layers.end && entry.GetKind() != RecordKind::kZero &&
-        entry.checksum == checksum) {
+        entry.GetKind() != RecordKind::kLost && entry.checksum == checksum) {
       found = layer;
     }
   });
@@ -114,7 +114,7 @@ std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, siz
 std::vector<BlockRange> ListDamagedBlocks(const IndexView& index) {
   std::vector<BlockRange> ranges;
   const auto add_record = [&](uint64_t block, Layer, IndexEntry entry) {
-    if (entry.GetKind() != RecordKind::kDamaged) return;
+    if (!IsUnreadable(entry.GetKind())) return;
     if (ranges.empty() || ranges.back().end < block) ranges.push_back({block, block});
     ranges.back().end = block + 1;
   };
@@ -158,8 +158,9 @@ std::vector<AllocatedExtent> GetExtents(const IndexView& index, const LayerSet& 
       }
       ++extents.back().blocks.end;
     });
+    return true;
   };
-  index.VisitDistinctPages(blocks, add_page);
+  VisitSelectedPages(index, blocks, Tombstones::kHidingData, add_page);
   return extents;
 }
 

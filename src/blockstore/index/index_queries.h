@@ -15,8 +15,7 @@ void VisitSelectedPages(const IndexView& index, BlockRange blocks, Tombstones to
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
     const auto has_entries = [](const PageLayer& layer) { return !layer.entries.IsEmpty(); };
     if (std::ranges::none_of(page.GetLayers(), has_entries)) return true;
-    const uint64_t first_block = GetPageStart(run_blocks.begin);
-    return function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks));
+    return IndexView::VisitRunPages(page, run_blocks, function);
   });
 }
 

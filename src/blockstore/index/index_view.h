@@ -33,16 +33,22 @@ class IndexView {
   template <typename Function>
   void VisitPages(BlockRange blocks, Function function) const {
     VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
-      for (uint64_t first_block = GetPageStart(run_blocks.begin); first_block < run_blocks.end;
-           first_block += kPageBlockCount) {
-        if (!function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks)))
-          return false;
-      }
-      return true;
+      return VisitRunPages(page, run_blocks, function);
     });
   }
 
-  // As VisitPages, but visits consecutive pages of identical tombstones once, and all of them.
+  // As VisitPages, for one run. Returns false if `function` does.
+  template <typename Function>
+  static bool VisitRunPages(const IndexPage& page, BlockRange run_blocks, Function& function) {
+    for (uint64_t first_block = GetPageStart(run_blocks.begin); first_block < run_blocks.end;
+         first_block += kPageBlockCount) {
+      if (!function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks)))
+        return false;
+    }
+    return true;
+  }
+
+  // As VisitPages, but visits consecutive identical pages once, and all of them.
   template <typename Function>
   void VisitDistinctPages(BlockRange blocks, Function function) const {
     VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {

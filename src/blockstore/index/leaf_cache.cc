@@ -1,5 +1,6 @@
 #include "blockstore/index/leaf_cache.h"
 
+#include "blockstore/index/layer_groups.h"
 #include "blockstore/index/leaf_codec.h"
 
 namespace petal::blockstore {
@@ -37,13 +38,37 @@ std::optional<BlockIndex> LeafCache::DecodeRecords(const LeafEntry& entry, ByteS
                                                    BlockRange needed) {
   BlockIndex index;
   ByteReader reader(block);
-  bool is_valid =
+  const bool is_valid =
       block.empty() || ApplyPatch(reader, entry.blocks, needed, index, replaced_entries_);
-  for (reader = ByteReader(entry.leaf->GetDelta()); is_valid && reader.GetRemainingSize() > 0;) {
+  return is_valid && ApplyDelta(entry, needed, index) ? std::optional(std::move(index))
+                                                      : std::nullopt;
+}
+
+bool LeafCache::ApplyDelta(const LeafEntry& entry, BlockRange needed, BlockIndex& index) {
+  bool is_valid = true;
+  for (ByteReader reader(entry.leaf->GetDelta()); is_valid && reader.GetRemainingSize() > 0;) {
     is_valid = ApplyPatch(reader, entry.blocks, needed, index, replaced_entries_);
   }
   replaced_entries_.Drain([](Location) {});
-  return is_valid ? std::optional(std::move(index)) : std::nullopt;
+  return is_valid;
+}
+
+bool LeafCache::InsertLostLeaf(SegmentId segment, const LeafEntry& entry,
+                               const LayerSet& live_layers) {
+  const LeafSummary& summary = entry.leaf->header.summary;
+  BlockRange blocks = entry.blocks;
+  // The deletion of a replica clears the summary, while earlier reads may still wait for the leaf.
+  if (summary.HasFlag(LeafSummary::kRecordFlag))
+    blocks = IntersectRanges(blocks, {0, summary.last_record_block + uint64_t{1}});
+  BlockIndex index;
+  for (Layer layer = 0; layer <= summary.highest_layer;
+       layer = GetLayerGroup(live_layers, layer).end) {
+    index.PutLostRecords(blocks, layer);
+  }
+  if (!ApplyDelta(entry, entry.blocks, index)) return false;
+  InsertLeaf(segment, entry, std::move(index));
+  entry.leaf->cached->is_lost = true;
+  return true;
 }
 
 bool LeafCache::InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block) {

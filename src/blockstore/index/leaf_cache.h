@@ -11,6 +11,8 @@ namespace petal::blockstore {
 struct CachedLeaf {
   BlockIndex index;
   bool is_referenced = false;
+  // Its block could not be read, so `index` has kLost records that the log does not hold yet.
+  bool is_lost = false;
   uint64_t size = 0;
   SegmentId segment;
   LeafEntry entry;
@@ -36,6 +38,10 @@ class LeafCache {
   // that or its delta is malformed.
   bool InsertLeaf(SegmentId segment, const LeafEntry& entry, ByteSpan block);
   void InsertLeaf(SegmentId segment, const LeafEntry& entry, BlockIndex index);
+  // Makes a leaf resident without its block, in whose place it has a kLost record for each block
+  // and group of `live_layers` within the bounds of its summary. Returns false if its delta is
+  // malformed.
+  bool InsertLostLeaf(SegmentId segment, const LeafEntry& entry, const LayerSet& live_layers);
   // Returns the leaf's records; none if it is not resident.
   BlockIndex RemoveLeaf(Leaf& leaf);
   // Call after changing cached.index.
@@ -46,6 +52,7 @@ class LeafCache {
   bool IsPinned(SegmentId segment, BlockRange blocks) const;
 
  private:
+  bool ApplyDelta(const LeafEntry& entry, BlockRange needed, BlockIndex& index);
   void RemoveExpiredPins();
   void EvictLeaves();
 

@@ -8,7 +8,8 @@ namespace {
 // The low bits of a run's header. The others hold its block count.
 constexpr uint64_t kNewLayerFlag = 1;
 constexpr uint64_t kTombstoneFlag = 2;
-constexpr int kRunFlagCount = 2;
+constexpr uint64_t kLostFlag = 4;
+constexpr int kRunFlagCount = 3;
 
 // Calls `function(begin, end)` for each maximal range of members.
 template <typename Function>
@@ -38,6 +39,11 @@ class PatchEncoder {
         AddRun(blocks, layer.layer, kTombstoneFlag);
         continue;
       }
+      if (layer.data_block_count == 0 &&
+          layer.SelectRecords(RecordKind::kLost).GetCount() == kPageBlockCount) {
+        AddRun(blocks, layer.layer, kLostFlag);
+        continue;
+      }
       for (uint64_t start = GetPageStart(blocks.begin); start < blocks.end;
            start += kPageBlockCount) {
         AddPageLayer(layer, start, BlockIndex::GetPageMask(start, blocks));
@@ -47,7 +53,15 @@ class PatchEncoder {
 
  private:
   void AddPageLayer(const PageLayer& layer, uint64_t page_start, const BlockMask& mask) {
-    ForEachRange(layer.stored & mask, [&](uint32_t begin, uint32_t end) {
+    BlockMask stored = layer.stored & mask;
+    if (layer.entries.GetSize() != layer.data_block_count) {
+      const BlockMask lost = layer.SelectRecords(RecordKind::kLost) & mask;
+      ForEachRange(lost, [&](uint32_t begin, uint32_t end) {
+        AddRun({page_start + begin, page_start + end}, layer.layer, kLostFlag);
+      });
+      stored = stored - lost;
+    }
+    ForEachRange(stored, [&](uint32_t begin, uint32_t end) {
       AddRun({page_start + begin, page_start + end}, layer.layer, 0);
       size_t offset = output_->size();
       output_->resize(offset + (end - begin) * sizeof(IndexEntry));
@@ -80,7 +94,8 @@ class PatchEncoder {
 struct PatchRun {
   BlockRange blocks;
   Layer layer = 0;
-  ByteSpan entries;  // Empty for tombstones.
+  bool is_lost = false;
+  ByteSpan entries;  // Empty for tombstones and kLost records.
 
   // Returns false at the end of the patch.
   bool ReadNext(ByteReader& reader) {
@@ -89,8 +104,9 @@ struct PatchRun {
     blocks.begin = reader.ReadDifference(blocks.end);
     blocks.end = blocks.begin + (header >> kRunFlagCount);
     if ((header & kNewLayerFlag) != 0) layer = reader.ReadVarint();
+    is_lost = (header & kLostFlag) != 0;
     entries = reader.ReadBytes(
-        (header & kTombstoneFlag) != 0 ? 0 : blocks.GetCount() * sizeof(IndexEntry));
+        (header & (kTombstoneFlag | kLostFlag)) != 0 ? 0 : blocks.GetCount() * sizeof(IndexEntry));
     return true;
   }
 };
@@ -155,7 +171,9 @@ bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange needed, BlockI
   for (; has_run; has_run = run.ReadNext(reader)) {
     if (!reader.IsValid() || !ContainsRange(blocks, run.blocks)) return false;
     if (!AreOverlapping(run.blocks, needed)) continue;
-    if (run.entries.empty()) {
+    if (run.is_lost) {
+      index.PutLostRecords(IntersectRanges(run.blocks, needed), run.layer);
+    } else if (run.entries.empty()) {
       index.PutTombstones(IntersectRanges(run.blocks, needed), run.layer, replaced);
     } else if (run.blocks.end <= GetPageStart(run.blocks.begin) + kPageBlockCount) {
       index.PutEntries(run.blocks.begin, run.layer, run.entries);

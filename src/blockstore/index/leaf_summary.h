@@ -9,6 +9,7 @@ struct LeafSummary {
   static constexpr uint32_t kRecordFlag = 1;
   // It has a record other than a tombstone.
   static constexpr uint32_t kEntryFlag = 2;
+  // It has a kDamaged or kLost record.
   static constexpr uint32_t kDamageFlag = 4;
   // It has a tombstone, or a page with several layers. IndexCollector skips the other leaves.
   static constexpr uint32_t kCollectableFlag = 8;
@@ -16,6 +17,8 @@ struct LeafSummary {
   uint32_t data_block_count = 0;
   // Of the records other than tombstones.
   uint32_t last_block = 0;
+  // These two include tombstones.
+  uint32_t last_record_block = 0;
   Layer highest_layer = 0;
   uint32_t flags = 0;
 

@@ -7,6 +7,10 @@
 namespace petal::blockstore {
 namespace {
 
+// Bounds the blocks that the loss of a leaf affects. A leaf of more blocks has no device block.
+constexpr uint64_t kMaxStoredLeafBlockCount = kGiB / kBlockSize;
+constexpr size_t kMaxUnstoredLeafSize = 128;
+
 // Returns no bytes if `blocks` have no records.
 ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
   ByteVector bytes;
@@ -18,6 +22,38 @@ ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
 }
 
 }  // namespace
+
+size_t LeafWriter::GetMaxLeafSize(BlockRange blocks) const {
+  return blocks.GetCount() <= kMaxStoredLeafBlockCount
+             ? max_leaf_size_
+             : std::min(max_leaf_size_, kMaxUnstoredLeafSize);
+}
+
+bool LeafWriter::NeedsBlock(BlockRange blocks, size_t leaf_size) const {
+  return blocks.GetCount() <= kMaxStoredLeafBlockCount && leaf_size > max_leaf_size_ / 32 &&
+         leaf_size <= max_leaf_size_;
+}
+
+uint64_t LeafWriter::FindLeafEnd(const IndexView& index, BlockRange blocks, size_t max_size) const {
+  const uint64_t stored_end = std::min(blocks.end, blocks.begin + kMaxStoredLeafBlockCount);
+  const uint64_t end = FindPatchEnd(index, {blocks.begin, stored_end}, max_size);
+  if (end < stored_end || end == blocks.end) return end;
+  return std::max(end, FindPatchEnd(index, blocks, GetMaxLeafSize(blocks)));
+}
+
+void LeafWriter::AppendLocationChanges() {
+  backend_.HandleAddedLocations(changes_.added);
+  changes_.Encode(record_);
+  changes_.added.clear();
+  changes_.removed.clear();
+}
+
+void LeafWriter::FreeOrphans(std::vector<Location> locations) {
+  changes_.removed = std::move(locations);
+  BeginRecord(record_, RecordType::kFreeOrphans, {});
+  AppendLocationChanges();
+  backend_.CommitIndexRecord(record_);
+}
 
 std::optional<BlockRange> LeafWriter::FindSettledBlocks(SegmentId segment,
                                                         const LeafEntry& entry) const {
@@ -69,12 +105,11 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
     summary.data_block_count = index.GetDataBlockCount();
     cache_.UpdateSize(*entry.leaf->cached);
     const size_t delta_size = entry.leaf->GetDelta().size() + patches_.size();
+    if (entry.leaf->cached->is_lost && TryRewrite(segment, entry, SIZE_MAX)) return;
     if (ShouldRewrite(*entry.leaf) && TryRewrite(segment, entry, delta_size)) return;
   }
   BeginRecord(record_, RecordType::kPatchLeaf, segment);
-  changes_.Encode(record_);
-  changes_.added.clear();
-  changes_.removed.clear();
+  AppendLocationChanges();
   LeafDirectory::EncodeLeafPatch(entry.blocks.begin, summary, patches_, record_);
   backend_.CommitIndexRecord(record_);
 }
@@ -87,8 +122,8 @@ bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
 
 bool LeafWriter::IsStorable(const LeafEntry& entry) const {
   const size_t size = entry.leaf->GetDelta().size();
-  return entry.leaf->header.address.IsStored() || NeedsBlock(size) ||
-         (size > max_leaf_size_ && entry.blocks.GetCount() > 1);
+  return entry.leaf->header.address.IsStored() || NeedsBlock(entry.blocks, size) ||
+         (size > GetMaxLeafSize(entry.blocks) && entry.blocks.GetCount() > 1);
 }
 
 void LeafWriter::RewriteLeaf(SegmentId segment, const LeafEntry& entry, bool is_damaged) {
@@ -107,7 +142,7 @@ bool LeafWriter::TryRewrite(SegmentId segment, const LeafEntry& entry, size_t ma
     if (address.IsStored())
       std::ranges::copy(address.locations, std::back_inserter(replaced_locations));
   }
-  const bool keeps_blocks = replaced.size() == 1 && bytes.size() <= max_leaf_size_;
+  const bool keeps_blocks = replaced.size() == 1 && bytes.size() <= GetMaxLeafSize(entry.blocks);
   std::vector<NewLeaf> leaves;
   if (keeps_blocks) {
     leaves.push_back({entry.blocks, std::move(bytes)});
@@ -119,13 +154,17 @@ bool LeafWriter::TryRewrite(SegmentId segment, const LeafEntry& entry, size_t ma
   size_t block_count = 0;
   size_t stored_size = 0;
   for (const NewLeaf& leaf : leaves) {
-    if (!NeedsBlock(leaf.bytes.size())) continue;
+    if (!NeedsBlock(leaf.blocks, leaf.bytes.size())) continue;
     block_count += kLeafCopyCount;
     stored_size += leaf.bytes.size();
   }
   const std::vector<Location> locations =
       backend_.AllocateLeafBlocks(block_count, replaced_locations.size());
   if (locations.empty() && stored_size > max_delta_size) return false;
+  if (entry.leaf->cached->is_lost) {
+    MarkCovered("blockstore.lost_leaf_replaced");
+    backend_.HandleLostLeaf();
+  }
   for (const LeafEntry& old : replaced) {
     BlockIndex records = cache_.RemoveLeaf(*old.leaf);
     if (keeps_blocks) leaves.front().index = std::move(records);
@@ -148,9 +187,11 @@ std::vector<LeafEntry> LeafWriter::ListMergedLeaves(SegmentId segment, const Lea
     if (neighbor.leaf->cached == nullptr && (neighbor.leaf->header.address.IsStored() ||
                                              !cache_.InsertLeaf(segment, neighbor, ByteSpan())))
       continue;
+    if (neighbor.leaf->cached->is_lost) continue;
     const size_t merged_size =
         size + EncodeLeafRecords(neighbor.leaf->cached->index, neighbor.blocks).size();
-    if (merged_size > max_leaf_size_ * 3 / 4) continue;
+    const BlockRange merged_blocks = EncloseRanges(merged.front().blocks, neighbor.blocks);
+    if (merged_size > GetMaxLeafSize(merged_blocks) * 3 / 4) continue;
     size = merged_size;
     merged.insert(block < entry.blocks.begin ? merged.begin() : merged.end(), neighbor);
   }
@@ -173,8 +214,8 @@ std::vector<LeafWriter::NewLeaf> LeafWriter::DivideRecords(const IndexView& inde
   const size_t part_size = size / (size / (max_leaf_size_ - margin) + 1) + margin;
   std::vector<NewLeaf> leaves;
   while (blocks.begin < blocks.end) {
-    uint64_t end = FindPatchEnd(index, blocks, max_leaf_size_);
-    if (end != blocks.end) end = FindPatchEnd(index, blocks, part_size);
+    uint64_t end = FindLeafEnd(index, blocks, max_leaf_size_);
+    if (end != blocks.end) end = FindLeafEnd(index, blocks, part_size);
     leaves.push_back(CopyRecords(index, {std::exchange(blocks.begin, end), end}));
   }
   return leaves;
@@ -184,10 +225,10 @@ bool LeafWriter::AppendLeaf(SegmentId segment) {
   const Replica& replica = state_.GetReplica(segment);
   if (replica.index.EstimateMemorySize() < 2 * max_leaf_size_) return false;
   BlockRange blocks = {replica.leaves.GetEndBlock(), kSegmentBlockLimit};
-  blocks.end = FindPatchEnd(replica.index, blocks, max_leaf_size_);
+  blocks.end = FindLeafEnd(replica.index, blocks, max_leaf_size_);
   NewLeaf leaf = CopyRecords(replica.index, blocks);
   std::vector<Location> locations;
-  if (NeedsBlock(leaf.bytes.size())) {
+  if (NeedsBlock(leaf.blocks, leaf.bytes.size())) {
     locations = backend_.AllocateLeafBlocks(kLeafCopyCount, 0);
     if (locations.empty()) return false;
   }
@@ -212,7 +253,7 @@ void LeafWriter::CommitLeaves(SegmentId segment, std::span<const NewLeaf> leaves
     header.summary.AddPages(leaf.index, leaf.blocks);
     header.summary.data_block_count = header.stored_data_block_count =
         leaf.index.GetDataBlockCount();
-    if (locations.empty() || !NeedsBlock(leaf.bytes.size())) {
+    if (locations.empty() || !NeedsBlock(leaf.blocks, leaf.bytes.size())) {
       if (leaf.bytes.size() > max_leaf_size_ / 2) MarkCovered("blockstore.leaf_kept_in_log");
       LeafDirectory::EncodeLeaf(leaf.blocks, header, leaf.bytes, body);
       continue;
@@ -233,7 +274,7 @@ void LeafWriter::CommitLeaves(SegmentId segment, std::span<const NewLeaf> leaves
   BeginRecord(record_, RecordType::kStoreLeaves, segment);
   AppendValues(record_, static_cast<uint32_t>(written_blocks.size()));
   AppendArray(record_, std::span<const IndexRecord>(written_blocks));
-  std::exchange(changes_, {}).Encode(record_);
+  AppendLocationChanges();
   AppendBytes(record_, body);
   backend_.CommitIndexRecord(record_);
 }

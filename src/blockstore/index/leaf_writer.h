@@ -20,6 +20,10 @@ class LeafWriter {
     virtual std::vector<Location> AllocateLeafBlocks(uint64_t count, uint64_t replaced_count) = 0;
     // Finishes `record`, applies it to the state, and appends it to the log.
     virtual void CommitIndexRecord(ByteVector& record) = 0;
+    // The next record adds `locations` to the location set.
+    virtual void HandleAddedLocations(std::span<const Location> locations) = 0;
+    // A lost leaf has been replaced, so no leaf names the data of its block any more.
+    virtual void HandleLostLeaf() = 0;
     virtual void RemoveReplica(SegmentId segment) = 0;
 
    protected:
@@ -46,6 +50,8 @@ class LeafWriter {
   bool AppendLeaf(SegmentId segment);
   // Removes a deleted replica whose leaves are empty.
   void RemoveReplica(SegmentId segment);
+  // Removes `locations`, which no leaf takes or names, from the location set.
+  void FreeOrphans(std::vector<Location> locations);
 
  private:
   struct NewLeaf {
@@ -54,10 +60,13 @@ class LeafWriter {
     BlockIndex index;
   };
 
+  size_t GetMaxLeafSize(BlockRange blocks) const;
   // Other leaves have their records in the delta.
-  bool NeedsBlock(size_t leaf_size) const {
-    return leaf_size > max_leaf_size_ / 32 && leaf_size <= max_leaf_size_;
-  }
+  bool NeedsBlock(BlockRange blocks, size_t leaf_size) const;
+  // As FindPatchEnd, but the patch is also within GetMaxLeafSize.
+  uint64_t FindLeafEnd(const IndexView& index, BlockRange blocks, size_t max_size) const;
+  // Moves changes_ to record_.
+  void AppendLocationChanges();
   bool ShouldRewrite(const Leaf& leaf) const;
   // Returns false, and does nothing, if that would move over `max_delta_size` bytes to deltas.
   bool TryRewrite(SegmentId segment, const LeafEntry& entry, size_t max_delta_size);

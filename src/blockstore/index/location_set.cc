@@ -23,6 +23,18 @@ void LocationSet::ApplyChanges(ByteReader& reader, FreeQueue& freed) {
   }
 }
 
+std::vector<Location> LocationSet::ListDifference(uint32_t index, const LocationSet& other) const {
+  const Chunk* const other_chunk =
+      index < other.chunks_.size() ? other.chunks_[index].get() : nullptr;
+  std::vector<Location> locations;
+  for (size_t i = 0; i < kChunkWordCount; ++i) {
+    uint64_t bits = (*chunks_[index])[i] & ~(other_chunk == nullptr ? 0 : (*other_chunk)[i]);
+    for (; bits != 0; bits &= bits - 1)
+      locations.push_back(index * kChunkLocationCount + i * 64 + std::countr_zero(bits));
+  }
+  return locations;
+}
+
 std::optional<uint32_t> LocationSet::FindChunk(uint32_t first_index) const {
   for (uint32_t index = first_index; index < chunks_.size(); ++index) {
     if (chunks_[index] != nullptr) return index;

@@ -26,6 +26,10 @@ class LocationSet {
   // In memory and in a checkpoint.
   uint64_t GetSize() const { return chunk_count_ * sizeof(Chunk); }
 
+  void Add(Location location) { SetMembership(location, true); }
+  // Returns the members of the chunk `index`, which FindChunk has returned, that `other` lacks.
+  std::vector<Location> ListDifference(uint32_t index, const LocationSet& other) const;
+
   // Applies encoded LocationChanges, and passes the removed locations to `freed`.
   void ApplyChanges(ByteReader& reader, FreeQueue& freed);
 

@@ -39,7 +39,7 @@ std::vector<BlockRange> ListDamagedBlocks(const Replica& replica) {
   std::vector<uint64_t> pending_blocks;
   for (const PendingMutation& pending : replica.leaves.GetPendingMutations()) {
     for (const IndexRecord& record : pending.records) {
-      if (record.entry.GetKind() == RecordKind::kDamaged) pending_blocks.push_back(record.block);
+      if (IsUnreadable(record.entry.GetKind())) pending_blocks.push_back(record.block);
     }
   }
   if (pending_blocks.empty() && replica.leaves.GetTotals().damaged_leaf_count == 0)

@@ -11,16 +11,6 @@ namespace {
 constexpr uint64_t kMaxQueriedPageLayerCount = 2048;
 constexpr size_t kMaxChangedExtentCount = 2048;
 
-BlockMask SelectWhiteouts(const PageLayer& page_layer) {
-  BlockMask whiteouts;
-  if (page_layer.entries.GetSize() == page_layer.data_block_count) return whiteouts;
-  uint32_t entry_index = 0;
-  page_layer.stored.ForEach([&](uint32_t offset) {
-    if (page_layer.entries[entry_index++].GetKind() == RecordKind::kWhiteout) whiteouts.Add(offset);
-  });
-  return whiteouts;
-}
-
 struct PageChanges {
   BlockMask written;
   BlockMask zeroed;
@@ -40,7 +30,8 @@ PageChanges ComparePage(const IndexPage& page, Layer base_layer, Layer layer) {
     }
     replaced = replaced | page_layer.GetRecordMask();
     stored = (stored - page_layer.tombstones) | page_layer.stored;
-    whiteouts = (whiteouts - page_layer.GetRecordMask()) | SelectWhiteouts(page_layer);
+    whiteouts =
+        (whiteouts - page_layer.GetRecordMask()) | page_layer.SelectRecords(RecordKind::kWhiteout);
   }
   return {stored - whiteouts, ((replaced & base_records) - stored) | whiteouts};
 }
@@ -58,7 +49,9 @@ void MeasurePage(const IndexPage& page, const BlockMask& mask, std::span<const L
     BlockMask data;
     do {
       records = records | next->GetRecordMask();
-      data = (data - next->GetRecordMask()) | (next->stored - SelectWhiteouts(*next));
+      data = (data - next->GetRecordMask()) |
+             (next->stored - next->SelectRecords(RecordKind::kWhiteout) -
+              next->SelectRecords(RecordKind::kLost));
     } while (++next != page.GetLayers().end() &&
              (index == layers.size() || next->layer <= layers[index]));
     data = data & mask;
@@ -78,7 +71,6 @@ BlockStore::ChangedExtents CompareLayers(const IndexView& index, Layer base_laye
   std::vector<BlockStore::ChangedExtents::Extent>& extents = result.extents;
   uint64_t page_layer_count = 0;
   uint64_t block_count = 0;
-  // A run of several pages has only tombstones, and so no changes.
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
     const uint64_t first_block = GetPageStart(run_blocks.begin);
     const PageChanges changes = ComparePage(page, base_layer, layer);
@@ -93,6 +85,12 @@ BlockStore::ChangedExtents CompareLayers(const IndexView& index, Layer base_laye
       ++block_count;
     });
     page_layer_count += page.GetLayers().size();
+    // A run of several pages has changes only if it has kLost records.
+    if (run_blocks.end > first_block + kPageBlockCount &&
+        !(changes.written | changes.zeroed).IsEmpty()) {
+      result.end = first_block + kPageBlockCount;
+      return false;
+    }
     if (page_layer_count < kMaxQueriedPageLayerCount && extents.size() < kMaxChangedExtentCount &&
         block_count + kPageBlockCount <= kMaxChangedBlocks) {
       return true;

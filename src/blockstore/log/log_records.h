@@ -31,6 +31,7 @@ enum class RecordType : uint32_t {
   kClearReplica = 22,    // Empty. Deletes a replica that has leaves, but keeps those.
   kLeavesImage = 23,     // uint8_t is_deleted, and see LeafDirectory::EncodeImage.
   kLocationsImage = 24,  // See LocationSet::EncodeChunk.
+  kFreeOrphans = 25,     // LocationChanges.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.

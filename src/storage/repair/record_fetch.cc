@@ -13,8 +13,16 @@ namespace {
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kBusyRetryDelay = 100us;
 
+bool IncludesData(FetchContent content) {
+  return content == FetchContent::kData || content == FetchContent::kDataAndHistory;
+}
+
+bool IncludesHistory(FetchContent content) {
+  return content == FetchContent::kDataAndHistory || content == FetchContent::kIndexAndHistory;
+}
+
 uint64_t GetMaxRecordCount(LocalStore& store, RepairUrgency urgency, FetchContent content) {
-  if (content != FetchContent::kData) return BlockStore::kMaxTransferBlocks;
+  if (!IncludesData(content)) return BlockStore::kMaxTransferBlocks;
   // New records take space before the old ones are freed, which a full device has only in reserve.
   const uint64_t reserve_block_count =
       store.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
@@ -51,8 +59,8 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   fetch.set_urgency(static_cast<uint32_t>(urgency));
   fetch.set_accepts_zero_runs(true);
   fetch.set_accepts_logged_writes(accepts_logged_writes);
-  fetch.set_omits_data(content != FetchContent::kData);
-  fetch.set_includes_history(content == FetchContent::kIndexAndHistory);
+  fetch.set_omits_data(!IncludesData(content));
+  fetch.set_includes_history(IncludesHistory(content));
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
                             co_await CallSource(store, source, segment, std::move(request)));
 
@@ -63,12 +71,12 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   batch.progress = Decode(message.progress());
   batch.layers = Decode(message.layers());
   batch.has_logged_writes = message.has_logged_writes();
-  if (content == FetchContent::kData) {
+  if (IncludesData(content)) {
     PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
   } else {
     PETAL_CO_ASSIGN_OR_RETURN(batch.records.records, DecodeRecordFields(message));
   }
-  if (content == FetchContent::kIndexAndHistory) {
+  if (IncludesHistory(content)) {
     PETAL_CO_ASSIGN_OR_RETURN(batch.changes, DecodeHistory(message, batch.progress));
   }
   PETAL_CO_ASSIGN_OR_RETURN(batch.zero_runs, DecodeZeroRuns(message));

@@ -32,7 +32,7 @@ struct RecordBatch {
 };
 
 // The index is the records without their data.
-enum class FetchContent { kData, kIndex, kIndexAndHistory };
+enum class FetchContent { kData, kDataAndHistory, kIndex, kIndexAndHistory };
 
 Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, SegmentId segment,
                             pb::Request request);

@@ -30,7 +30,7 @@ StatusOr<std::vector<BlockRecord>> DecodeRecordFields(const pb::Records& message
   if (message.fields_size() % kFieldsPerRecord != 0) return malformed;
   std::vector<BlockRecord> records;
   for (int i = 0; i < message.fields_size(); i += kFieldsPerRecord) {
-    if (message.fields(i + 2) > static_cast<uint32_t>(RecordKind::kWhiteout)) return malformed;
+    if (message.fields(i + 2) > static_cast<uint32_t>(RecordKind::kLost)) return malformed;
     const BlockRecord record{message.fields(i), message.fields(i + 1),
                              static_cast<RecordKind>(message.fields(i + 2)), message.fields(i + 3)};
     if (!records.empty()) {
@@ -94,6 +94,7 @@ void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range
     encoded.set_end_block(change.blocks.end);
     encoded.set_layer(change.layer);
     encoded.set_may_be_salvage(change.layer == kSalvageLayer);
+    encoded.set_is_repair(change.kind == ChangeKind::kRepair);
   }
 }
 
@@ -110,8 +111,8 @@ StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaP
   for (const pb::Records::History::Change& change : history.changes()) {
     changes.push_back({Decode(change.version()),
                        {change.first_block(), change.end_block()},
-                       change.layer(),
-                       change.may_be_salvage() ? ChangeKind::kRepair : ChangeKind::kWrite});
+                       change.may_be_salvage() ? kSalvageLayer : change.layer(),
+                       change.is_repair() ? ChangeKind::kRepair : ChangeKind::kWrite});
   }
   return changes;
 }
@@ -144,7 +145,7 @@ void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombsto
 std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records) {
   std::vector<BlockRecord> damaged;
   for (const BlockRecord& record : records.records) {
-    if (record.kind == RecordKind::kDamaged) damaged.push_back(record);
+    if (IsUnreadable(record.kind)) damaged.push_back(record);
   }
   return damaged;
 }

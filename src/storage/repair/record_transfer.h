@@ -22,7 +22,7 @@ StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message);
 void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range,
                    pb::Records& message);
 // Returns those changes, and sets the delta cursor of `progress`. The changes that a salvage may
-// have made are kRepair, and all others kWrite.
+// have made have kSalvageLayer. A kZero change appears as kWrite.
 StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaProgress& progress);
 
 // Returns whether `range` has at least `record_count` records in all layers. Also returns true if
@@ -35,6 +35,7 @@ bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
 void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
                  uint64_t max_record_count, std::vector<BlockRange>& ranges);
 
+// Returns the kDamaged and kLost records.
 std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records);
 
 }  // namespace petal

@@ -5,6 +5,8 @@
 #include "base/coverage.h"
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
+#include "storage/repair/lost_record_repair.h"
+#include "storage/repair/lost_records.h"
 #include "storage/repair/record_transfer.h"
 
 namespace petal {
@@ -33,6 +35,12 @@ Task<StatusOr<RecordBatch>> FetchForReplica(Replica& replica, RepairSource sourc
       RecordBatch batch, co_await FetchRecords(replica.GetStore(), source, replica.GetId(), ranges,
                                                urgency, content, accepts_logged_writes));
   replica.ApplyLayers(batch.layers);
+  if (content == FetchContent::kData && !ListLostBlocks(batch.records.records).empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        batch, co_await FetchForReplica(replica, source, ranges, urgency,
+                                        FetchContent::kDataAndHistory, accepts_logged_writes));
+    PETAL_CO_RETURN_IF_ERROR(co_await SubstituteOwnRecords(replica, batch));
+  }
   co_return batch;
 }
 
@@ -301,8 +309,7 @@ Status Repairer::Install(const InstallBatch& batch, BlockRange& blocks) {
     PETAL_RETURN_IF_ERROR(PreparePart(part.blocks));
     PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(
         replica_.GetId(), part.blocks, layers, kept_records, AsBytes(kept_data), logs_change));
-    std::erase_if(kept_records,
-                  [](const BlockRecord& each) { return each.kind != RecordKind::kDamaged; });
+    std::erase_if(kept_records, [](const BlockRecord& each) { return !IsUnreadable(each.kind); });
     if (!kept_records.empty()) MarkCovered("repair.damaged_source");
     replica_.RecordDamage(kept_records);
     blocks.begin = part.blocks.end;

@@ -17,7 +17,7 @@ struct Plan {
   // By their first layer and the number of their source, so that lower layers are copied first.
   std::map<std::pair<Layer, size_t>, std::vector<Replacement>> parts;
   std::vector<Replacement> trimmed_parts;
-  // The blocks of which several replicas have the same data.
+  // The blocks of which several replicas may have the same data.
   RangeSet duplicated_blocks;
   // The last write of any replica.
   Version last;
@@ -96,8 +96,9 @@ void AddDuplicatedBlocks(std::span<const RecordBatch> replicas, Plan& plan) {
   std::set<std::pair<uint64_t, uint32_t>> checksums;
   for (const RecordBatch& replica : replicas) {
     for (const BlockRecord& record : replica.records.records) {
-      if (record.kind != RecordKind::kZero &&
-          !checksums.emplace(record.block, record.checksum).second) {
+      if (record.kind == RecordKind::kLost ||
+          (record.kind != RecordKind::kZero &&
+           !checksums.emplace(record.block, record.checksum).second)) {
         plan.duplicated_blocks.Add({record.block, record.block + 1});
       }
     }

@@ -77,21 +77,10 @@ void AddReplica(const RecordBatch& replica, size_t index, const LayerSet& live_l
   }
   for (const Change& change : replica.changes) {
     update(change.blocks, change.layer, [&](BlockState& state, Layer group) {
-      Version& last = change.kind == ChangeKind::kRepair ? state.salvage : state.writes[group];
+      Version& last = change.layer == kSalvageLayer ? state.salvage : state.writes[group];
       last = std::max(last, change.version);
     });
   }
-}
-
-// Returns a version up to which `block` has every write in every layer.
-Version GetSyncedVersion(const ReplicaProgress& progress, uint64_t block) {
-  if (!progress.gap) return progress.last;
-  const Gap& gap = *progress.gap;
-  if (block >= gap.copy_cursor) return {};
-  if (gap.watermark == progress.run_start || block < progress.GetSyncedBlockLimit()) {
-    return progress.last;
-  }
-  return block < gap.delta_cursor ? gap.delta_watermark : gap.base;
 }
 
 // Returns whether the block is a hole because its first write came after all that the replica has.

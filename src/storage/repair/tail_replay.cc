@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
 
 namespace petal {
@@ -53,7 +54,7 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
     RemovePrefix(remaining, batch.ranges.back().end);
   }
   if ((!is_fill && content.records.size() != blocks.GetCount()) ||
-      std::ranges::count(content.records, RecordKind::kDamaged, &BlockRecord::kind) != 0) {
+      !ListDamagedRecords(content).empty()) {
     co_return absl::DataLossError("the source's copy of a write is damaged");
   }
   co_return co_await RetryWhileBusy(replica.GetStore(), apply);

@@ -42,6 +42,16 @@ bool IsOnHistory(const ReplicaProgress& progress, const ChangeLog& log, Version 
          });
 }
 
+Version GetSyncedVersion(const ReplicaProgress& progress, uint64_t block) {
+  if (!progress.gap) return progress.last;
+  const Gap& gap = *progress.gap;
+  if (block >= gap.copy_cursor) return {};
+  if (gap.watermark == progress.run_start || block < progress.GetSyncedBlockLimit()) {
+    return progress.last;
+  }
+  return block < gap.delta_cursor ? gap.delta_watermark : gap.base;
+}
+
 std::vector<BlockRange> ListChangedBlocks(const ChangeLog& log, Version from, Version until) {
   std::vector<BlockRange> ranges;
   for (const Change& change : log) {

@@ -24,6 +24,9 @@ std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, BlockRang
 // Returns whether `version` is provably a point of the replica's run.
 bool IsOnHistory(const ReplicaProgress& progress, const ChangeLog& log, Version version);
 
+// Returns a version up to which `block` has every write in every layer.
+Version GetSyncedVersion(const ReplicaProgress& progress, uint64_t block);
+
 // Returns the blocks that may have changed in (from, until], merged.
 std::vector<BlockRange> ListChangedBlocks(const ChangeLog& log, Version from, Version until);
 

@@ -7,6 +7,7 @@
 #include "protocol/block_masks.h"
 #include "protocol/channel.h"
 #include "protocol/conversions.h"
+#include "storage/repair/lost_records.h"
 #include "storage/repair/record_transfer.h"
 
 namespace petal {
@@ -37,8 +38,11 @@ void PrepareFill(BlockStore& store, SegmentId segment, BlockRange blocks,
   // An outdated LayerSet has a lower oldest layer, so it can only add blocks to the mask.
   const LayerSet& layers = store.GetLayers(segment);
   const Layer oldest_layer = layers.snapshots.empty() ? layers.head : layers.snapshots.front();
-  const uint64_t absent_mask =
+  uint64_t absent_mask =
       MakeBlockMask(blocks, blocks.begin) & ~GetRecordMask(store, segment, oldest_layer, blocks);
+  // These may be absent too. Their records fail the request below, so another replica answers it.
+  for (const BlockRange lost : ListLostBlocks(store.ListRecords(segment, blocks)))
+    absent_mask |= MakeBlockMask(lost, blocks.begin);
   FillHeader header{{blocks.end, blocks.end}};
   if (absent_mask != 0) {
     header.blocks = GetEnclosingRange(absent_mask, blocks.begin);
@@ -50,7 +54,7 @@ void PrepareFill(BlockStore& store, SegmentId segment, BlockRange blocks,
   }
   auto on_read = [header, on_done = std::move(on_done)](StatusOr<RecordSet> content) mutable {
     if (!content.ok()) return on_done(content.status(), {});
-    if (std::ranges::count(content->records, RecordKind::kDamaged, &BlockRecord::kind) != 0) {
+    if (!ListDamagedRecords(*content).empty()) {
       return on_done(absl::DataLossError("a record is damaged"), {});
     }
     pb::Records message;

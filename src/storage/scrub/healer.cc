@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "blockstore/index_loading.h"
 #include "protocol/conversions.h"
+#include "storage/repair/lost_record_repair.h"
 #include "storage/repair/record_fetch.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
@@ -35,7 +36,7 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
     if (record.kind != RecordKind::kData) continue;
     auto match = std::ranges::lower_bound(damaged, record.block, {}, &BlockRecord::block);
     while (match != damaged.end() && match->block == record.block) {
-      if (match->checksum != record.checksum) {
+      if (match->kind == RecordKind::kLost || match->checksum != record.checksum) {
         ++match;
         continue;
       }
@@ -56,9 +57,12 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        std::vector<BlockRecord>& damaged) {
+  PETAL_CO_RETURN_IF_ERROR(co_await RebuildLostRecords(store, source, segment, damaged));
   std::vector<BlockRange> ranges;
   ranges.reserve(damaged.size());
-  for (const BlockRecord& record : damaged) ranges.push_back({record.block, record.block + 1});
+  for (const BlockRecord& record : damaged) {
+    if (record.kind == RecordKind::kDamaged) ranges.push_back({record.block, record.block + 1});
+  }
   MergeRanges(ranges);
   bool has_read_error = false;
   while (!ranges.empty()) {
@@ -102,7 +106,8 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
       }
     }
   }
-  store.GetStatistics().restored_block_count += damaged_count - records.size();
+  store.GetStatistics().restored_block_count +=
+      damaged_count - std::min(damaged_count, records.size());
   co_return records;
 }
 

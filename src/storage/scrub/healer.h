@@ -28,8 +28,8 @@ struct RestoreFailures {
   bool has_read_error = false;
 };
 
-// Rewrites the kDamaged `records` of a replica on `store` from the other replicas in `view` that
-// have them intact, and returns those that are still damaged.
+// Rewrites the kDamaged and kLost `records` of a replica on `store` from the other replicas in
+// `view` that have them intact, and returns those that are still damaged.
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
                                               std::vector<BlockRecord> records,
                                               RestoreFailures& failures);

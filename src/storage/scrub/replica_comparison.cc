@@ -11,6 +11,7 @@ namespace petal {
 namespace {
 
 constexpr uint64_t kMaxListedRecordCount = 4096;
+constexpr int64_t kUnknownContent = -2;
 
 using Records = std::span<const BlockRecord>;
 
@@ -28,10 +29,11 @@ bool HaveSameContent(Records left, Records right, const LayerSet& live_layers) {
     return std::min(left.empty() ? kEndLayer : left.front().layer,
                     right.empty() ? kEndLayer : right.front().layer);
   };
-  // Sets `content` to the checksum that `layer` sees, or to -1 for zeros.
+  // Sets `content` to the checksum that `layer` sees, to -1 for zeros, or to kUnknownContent.
   const auto advance = [](Records& records, Layer layer, int64_t& content) {
     if (records.empty() || records.front().layer != layer) return;
     content = records.front().kind == RecordKind::kZero ? -1 : int64_t{records.front().checksum};
+    if (records.front().kind == RecordKind::kLost) content = kUnknownContent;
     records = records.subspan(1);
   };
   int64_t left_content = -1;
@@ -40,7 +42,8 @@ bool HaveSameContent(Records left, Records right, const LayerSet& live_layers) {
     const Layer layer = get_next_layer();
     advance(left, layer, left_content);
     advance(right, layer, right_content);
-    if (left_content != right_content && live_layers.HasLiveLayer(layer, get_next_layer())) {
+    if (left_content != right_content && std::min(left_content, right_content) != kUnknownContent &&
+        live_layers.HasLiveLayer(layer, get_next_layer())) {
       return false;
     }
   }

@@ -12,7 +12,8 @@ namespace petal {
 
 // Returns the first block outside `ignored` that some live layer sees differently in `left` and
 // `right`, which ascend by (block, layer). A tombstone equals no record, and a damaged record
-// equals an intact one with its checksum. `ignored` is ascending and disjoint.
+// equals an intact one with its checksum. A kLost record equals any.
+// `ignored` is ascending and disjoint.
 std::optional<uint64_t> FindDifferentBlock(std::span<const BlockRecord> left,
                                            std::span<const BlockRecord> right,
                                            const LayerSet& live_layers,

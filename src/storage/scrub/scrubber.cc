@@ -85,6 +85,11 @@ Task<> Scrubber::ScrubMetadata(Time deadline) {
   BlockStore& blocks = store_.GetBlocks();
   blocks.StartMetadataScrub();
   while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
+  for (const auto& [segment, range] : blocks.TakeLostRanges()) {
+    spdlog::warn("device {} has lost the index of blocks [{}, {}) of segment {}.{}",
+                 store_.GetDevice().label, range.begin, range.end, segment.disk, segment.index);
+    if (Replica* replica = FindMember(segment)) replica->StartHealing(range);
+  }
   const uint64_t error_count = blocks.GetMetadataErrorCount();
   if (error_count == reported_metadata_error_count_) co_return;
   spdlog::warn("device {} had damaged metadata, which is written again", store_.GetDevice().label);
@@ -263,8 +268,9 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
     budget.RecordTransfer(kRead, kUrgency, result.records.size(), loop_.GetTime() - start_time);
 
     for (const BlockRecord& record : result.records) {
-      if (record.kind != RecordKind::kZero) ++step.data_block_count;
-      if (record.kind == RecordKind::kDamaged) damaged.push_back(record);
+      if (record.kind != RecordKind::kZero && record.kind != RecordKind::kLost)
+        ++step.data_block_count;
+      if (IsUnreadable(record.kind)) damaged.push_back(record);
     }
     record_count += result.records.size();
     step.end_block = range.end;
@@ -272,7 +278,9 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
            loop_.GetTime() < deadline);
   if (!damaged.empty()) MarkCovered("scrub.damaged");
   step.damaged_block_count = damaged.size();
-  store_.GetStatistics().checksum_error_count += step.damaged_block_count;
+  // A lost leaf counts once, as damaged metadata.
+  store_.GetStatistics().checksum_error_count +=
+      std::ranges::count(damaged, RecordKind::kDamaged, &BlockRecord::kind);
   store_.GetStatistics().scrubbed_bytes += step.data_block_count * kBlockSize;
   co_return damaged;
 }

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/coverage.h"
+#include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/random_workload.h"
 
 namespace petal::blockstore {
@@ -110,11 +111,46 @@ void RunDamageSeed(RandomWorkload& workload) {
   if (absl::IsDataLoss(status)) return;
   ASSERT_EQ(status, absl::OkStatus());
   workload.CheckRecovery();
+
+  const std::vector<StoredLeaf> leaves = FindStoredLeaves(host.GetDrive());
+  if (leaves.empty()) return;
+  DestroyLeaf(host.GetDrive(), random.DrawElement(leaves));
+  workload.CheckRecovery();
 }
 
 TEST(CrashTest, DamageOfAPagedIndexNeverYieldsOlderData) {
   RunSeeds(300, RunDamageSeed, /*uses_intent_log=*/false, RandomWorkload::IndexMode::kPaged);
-  ExpectCovered({"damage_tolerated", "damage_refused", "leaf_repaired"});
+  ExpectCovered({"damage_tolerated", "damage_refused", "leaf_repaired", "leaf_lost"});
+}
+
+// Each round destroys leaves while the store is down, and interrupts what follows by more crashes.
+void RunLeafLossSeed(RandomWorkload& workload) {
+  StoreHost& host = workload.GetHost();
+  Random& random = host.GetSimulation().GetRandom();
+  for (int round = 0; round < 4 && !testing::Test::HasFailure(); ++round) {
+    workload.RunOperations(random.DrawBelow(200));
+    host.Crash(random.DrawOneOf({CrashKind::kKill, CrashKind::kPowerLoss}));
+    const double loss_probability = random.DrawOneOf({0.1, 1.0});
+    for (const StoredLeaf& leaf : FindStoredLeaves(host.GetDrive())) {
+      if (random.DrawChance(loss_probability)) DestroyLeaf(host.GetDrive(), leaf);
+    }
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+    workload.AllowDamage();
+    workload.CheckRecovery();
+    workload.AdoptLostRecords();
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    workload.CheckRecovery();
+    if (random.DrawChance(0.3)) workload.CheckQuiescentState();
+    // The next operations and their crash overlap the search for orphans.
+    host.GetSimulation().RunFor(random.DrawDuration(170ms, 200ms));
+  }
+  workload.CheckQuiescentState();
+}
+
+TEST(CrashTest, LostLeavesNeitherChangeOtherBlocksNorLeakSpace) {
+  RunSeeds(60, RunLeafLossSeed, /*uses_intent_log=*/false, RandomWorkload::IndexMode::kPaged);
+  ExpectCovered({"leaf_lost", "lost_leaf_replaced", "orphans_freed", "pending_mutation_recovered",
+                 "checkpoint_finished", "hidden_records_collected"});
 }
 
 TEST(CrashTest, DamageNeverYieldsOlderData) {

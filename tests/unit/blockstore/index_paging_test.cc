@@ -1,4 +1,5 @@
 #include "blockstore/device_format.h"
+#include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -41,6 +42,17 @@ class IndexPagingTest : public StoreFixture {
       if (!is_new) offsets.emplace_back(first->second * kBlockSize, location * kBlockSize);
     }
     return offsets;
+  }
+
+  StoredLeaf DestroyLeafOf(uint64_t block) {
+    PageOutIndex();
+    for (const StoredLeaf& leaf : FindStoredLeaves(host.GetDrive())) {
+      if (!ContainsRange(leaf.blocks, {block, block + 1})) continue;
+      DestroyLeaf(host.GetDrive(), leaf);
+      return leaf;
+    }
+    ADD_FAILURE() << "no leaf holds block " << block;
+    return {};
   }
 
   void ScrubMetadata() {
@@ -181,21 +193,101 @@ TEST_F(IndexPagingTest, ScrubSkipsLeavesThatAreBeingWritten) {
   EXPECT_EQ(GetStore().GetMetadataErrorCount(), 0);
 }
 
-TEST_F(IndexPagingTest, LossOfBothCopiesFailsTheStore) {
+TEST_F(IndexPagingTest, LossOfBothCopiesFailsOnlyTheBlocksOfTheLeaf) {
   WriteBlocks(kBlockCount);
-  PageOutIndex();
-  const auto [first, second] = FindLeafOffsets().at(1);
-  host.GetDrive().FlipBit(first + 20);
-  host.GetDrive().MakeUnreadable(second);
-  uint64_t failed_count = 0;
-  for (uint64_t block = 0; block < kBlockCount; ++block) {
-    const std::optional<uint64_t> value = ReadValue(block);
-    failed_count += value ? 0 : 1;
-    ASSERT_EQ(value.value_or(block + 1), block + 1);
+  const BlockRange lost = DestroyLeafOf(1000).blocks;
+  EXPECT_LE(lost.GetCount(), 512);
+  for (int round = 0; round < 2; ++round) {
+    for (uint64_t block = 0; block < kBlockCount; ++block) {
+      ASSERT_EQ(ReadValue(block),
+                ContainsRange(lost, {block, block + 1}) ? std::nullopt : std::optional(block + 1));
+    }
+    ScrubMetadata();
+    EXPECT_EQ(GetStore().GetHealth(), absl::OkStatus());
+    EXPECT_EQ(GetStore().GetMetadataErrorCount(), 1);
+    EXPECT_EQ(GetStore().TakeLostRanges(), (std::vector{std::pair(kSegment, lost)}));
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
   }
-  EXPECT_GT(failed_count, 0);
-  EXPECT_LE(failed_count, 512);
-  EXPECT_TRUE(absl::IsDataLoss(GetStore().GetHealth()));
+}
+
+TEST_F(IndexPagingTest, UnchangedLostLeafReturnsOnceItIsReadable) {
+  WriteBlocks(kBlockCount);
+  const StoredLeaf leaf = DestroyLeafOf(1000);
+  GetStore().LimitIndexMemory(kMiB);
+  EXPECT_EQ(ReadValue(1000), std::nullopt);
+  ScrubMetadata();
+  DestroyLeaf(host.GetDrive(), leaf);  // Inverts the same bits again.
+  ScrubMetadata();
+  ExpectBlocks(kBlockCount);
+}
+
+TEST_F(IndexPagingTest, DataOfALostLeafIsFreedAfterARestartAndReused) {
+  WriteBlocks(kBlockCount);
+  const BlockRange lost = DestroyLeafOf(0).blocks;
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
+  host.GetSimulation().RunFor(50ms);
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().ListDamagedBlocks(kSegment), std::vector{lost});
+  host.GetSimulation().RunFor(1s);
+  const StoreUsage usage = GetStore().GetUsage();
+  EXPECT_EQ(usage.used_bytes - usage.index_bytes, (kBlockCount - lost.GetCount() + 1) * kBlockSize);
+  const uint64_t block_count = FillDevice(kBlockCount);
+  for (uint64_t block = 0; block < block_count; ++block) {
+    ASSERT_EQ(ReadValue(block),
+              block > 0 && block < lost.end ? std::nullopt : std::optional(block + 1));
+  }
+}
+
+TEST_F(IndexPagingTest, DeletedReplicaWithALostLeafFreesAllItsSpace) {
+  WriteBlocks(kBlockCount);
+  DestroyLeafOf(1000);
+  GetStore().DeleteReplica(kSegment);
+  host.GetSimulation().RunFor(1s);
+  EXPECT_EQ(GetStore().GetUsage().used_bytes, 0);
+  EXPECT_EQ(ReadValue(1000), 0);
+}
+
+TEST_F(IndexPagingTest, LostLeafOfSparseDataCoversAtMostOneGiB) {
+  constexpr uint64_t kStride = 5000;
+  WriteBlocks(300, kStride);
+  const BlockRange lost = DestroyLeafOf(100 * kStride).blocks;
+  EXPECT_LE(lost.GetCount() * kBlockSize, kGiB);
+  ASSERT_EQ(WriteDurably(100 * kStride, MakeBlocks(7)), absl::OkStatus());
+  const IndexPin pin = host.LoadIndex(kSegment, lost).value();
+  EXPECT_LT(GetMemorySize(), 64 * kKiB);
+  const std::vector<AllocatedExtent> extents = GetStore().GetExtents(kSegment, 0, lost);
+  ASSERT_EQ(extents.size(), 1);
+  EXPECT_EQ(extents[0].blocks, (BlockRange{lost.begin, (lost.end - 1) / kStride * kStride + 1}));
+  EXPECT_EQ(ReadValue(100 * kStride), 7);
+  EXPECT_EQ(ReadValue(100 * kStride + 1), std::nullopt);
+}
+
+TEST_F(IndexPagingTest, LostRecordsSurviveSnapshotDeletionAndCompaction) {
+  for (LayerSet layers; layers.head < 3; layers.snapshots.push_back(layers.head++)) {
+    GetStore().SetLayers(kSegment, layers);
+    ASSERT_EQ(WriteDurably(0, MakeBlocks(1000 * layers.head + 1, 700), layers.head),
+              absl::OkStatus());
+  }
+  const BlockRange lost = DestroyLeafOf(0).blocks;
+  GetStore().EnableIndexCompaction();
+  ASSERT_EQ(WriteDurably(1, MakeBlocks(9000), 2), absl::OkStatus());
+  ASSERT_EQ(GetStore().Zero(kSegment, MakeStamp(2), {2, 3}), absl::OkStatus());
+  for (const LayerSet& layers : {LayerSet{2, {0, 1}}, LayerSet{3, {1}}, LayerSet{4}}) {
+    GetStore().SetLayers(kSegment, layers);
+    host.GetSimulation().RunFor(1s);
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    GetStore().EnableIndexCompaction();
+    for (const Layer snapshot : layers.snapshots) {
+      for (uint64_t block = 0; block < 3; ++block)
+        EXPECT_EQ(ReadValue(block, snapshot), std::nullopt);
+    }
+    EXPECT_EQ(ReadValue(0, layers.head), std::nullopt);
+    EXPECT_EQ(ReadValue(1, layers.head), 9000);
+    EXPECT_EQ(ReadValue(2, layers.head), 0);
+    EXPECT_EQ(ReadValue(lost.end, layers.head), 2001 + lost.end);
+  }
 }
 
 TEST_F(IndexPagingTest, DeletedReplicaIsEmptyAtOnceAndFreedAfterARestart) {

@@ -44,11 +44,6 @@ RandomWorkload::RandomWorkload(uint64_t seed, bool uses_intent_log, IndexMode in
   EXPECT_EQ(host_.Format(), absl::OkStatus());
 }
 
-bool RandomWorkload::HasLostLeaf() {
-  return index_mode_ == IndexMode::kPaged && is_damage_allowed_ &&
-         absl::IsDataLoss(host_.GetStore().GetHealth());
-}
-
 SegmentId RandomWorkload::DrawSegment() {
   const auto number = static_cast<uint32_t>(random_.DrawBelow(segment_count_));
   return {number / 2, number % 2};
@@ -90,7 +85,7 @@ void RandomWorkload::RunOperations(uint64_t count) {
         random_.DrawOneOf<uint64_t>({1, 1, 4 * kKiB, 16 * kKiB, kMiB}));
   }
   host_.GetStore().SetIntentLogEnabled(uses_intent_log_ && random_.DrawChance(0.95));
-  for (uint64_t i = 0; i < count && !testing::Test::HasFailure() && !HasLostLeaf(); ++i) {
+  for (uint64_t i = 0; i < count && !testing::Test::HasFailure(); ++i) {
     const SegmentId segment = DrawSegment();
     const uint64_t choice = random_.DrawBelow(100);
     if (choice < 45) {
@@ -251,7 +246,7 @@ void RandomWorkload::StartRead(SegmentId segment) {
     const auto visible = replica.FindVisible(block, layer);
     const ModelRecord record = visible == replica.records.end() ? ModelRecord() : visible->second;
     expected += MakeBlocks(record.value);
-    is_damaged |= record.kind == RecordKind::kDamaged;
+    is_damaged |= IsUnreadable(record.kind);
   }
   // Some reads outlast several batches.
   DriveOptions& drive_options = host_.GetDrive().GetOptions();
@@ -270,7 +265,6 @@ void RandomWorkload::StartWaitDurable() {
                                                                  : &BlockStore::WaitDurable;
   (host_.GetStore().*
    wait)([this, count = confirmed_count_ + unconfirmed_mutations_.size()](const Status& status) {
-    if (!status.ok() && HasLostLeaf()) return;
     ASSERT_EQ(status, absl::OkStatus());
     ConfirmMutations(count);
     confirmed_commit_counter_ = host_.GetStore().GetCommitCounter();
@@ -279,8 +273,7 @@ void RandomWorkload::StartWaitDurable() {
 
 void RandomWorkload::WaitDurable() {
   StartWaitDurable();
-  const Status status = host_.WaitDurable();
-  EXPECT_TRUE(status.ok() || HasLostLeaf()) << status;
+  EXPECT_EQ(host_.WaitDurable(), absl::OkStatus());
 }
 
 ModelStore RandomWorkload::ReadStore() {
@@ -305,7 +298,8 @@ ModelStore RandomWorkload::ReadStore() {
   return actual;
 }
 
-bool RandomWorkload::MatchesDespiteDamage(const ModelStore& damaged, const ModelStore& expected) {
+bool RandomWorkload::MatchesDespiteDamage(const ModelStore& damaged,
+                                          const ModelStore& expected) const {
   ModelStore actual = damaged;
   for (auto& item : actual.replicas) {
     auto& [segment, replica] = item;
@@ -317,6 +311,10 @@ bool RandomWorkload::MatchesDespiteDamage(const ModelStore& damaged, const Model
         record = expected_records.at(key);
       }
     }
+    if (GetCoverageCounts()["blockstore.leaf_lost"] > initial_lost_leaf_count_ &&
+        replica.ShowsOnlyContentOf(expected.replicas.at(segment))) {
+      replica.records = expected_records;
+    }
   }
   return actual == expected;
 }
@@ -325,7 +323,7 @@ void RandomWorkload::CheckRecovery() {
   if (index_mode_ == IndexMode::kPaged && is_damage_allowed_) {
     host_.GetStore().StartMetadataScrub();
     host_.GetSimulation().RunFor(5s);
-    if (HasLostLeaf()) return;
+    ASSERT_EQ(host_.GetStore().GetHealth(), absl::OkStatus());
   }
   ModelStore actual = ReadStore();
   for (auto& [segment, replica] : actual.replicas) replica.EraseHidden();
@@ -337,6 +335,20 @@ void RandomWorkload::CheckRecovery() {
   unconfirmed_mutations_.clear();
   model_ = confirmed_model_;
   EXPECT_GE(host_.GetStore().GetCommitCounter(), confirmed_commit_counter_);
+}
+
+void RandomWorkload::AdoptLostRecords() {
+  BlockStore& store = host_.GetStore();
+  for (const SegmentId segment : store.ListReplicas()) {
+    ASSERT_EQ(store.Install(segment, {0, kSegmentBlockLimit}, {0, 0}, {}, {}, /*log_change=*/false),
+              absl::OkStatus());
+    ASSERT_TRUE(host_.ReadRecords(segment, {0, kSegmentBlockLimit}).ok());
+    WaitDurable();
+  }
+  const ModelStore actual = ReadStore();
+  ASSERT_TRUE(MatchesDespiteDamage(actual, model_));
+  model_ = confirmed_model_ = actual;
+  is_damage_allowed_ = false;
 }
 
 void RandomWorkload::CheckQuiescentState() {

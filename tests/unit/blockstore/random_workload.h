@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/coverage.h"
 #include "unit/blockstore/reference_model.h"
 #include "unit/blockstore/store_host.h"
 
@@ -27,14 +28,14 @@ class RandomWorkload {
   void WaitDurable();
   // Checks that the reopened store holds a prefix of the mutations, with all that were confirmed.
   void CheckRecovery();
+  // Makes the store's kLost records durable, and takes them into the model, which is exact again.
+  void AdoptLostRecords();
   // Checks that the store frees exactly the hidden records, and answers queries as the model does.
   void CheckQuiescentState();
 
  private:
   using Mutation = std::function<void(ModelStore&)>;
 
-  // Returns whether allowed damage has hit both copies of a leaf, which fails the store.
-  bool HasLostLeaf();
   SegmentId DrawSegment();
   BlockRange DrawBlocks(uint64_t max_count);
   Layer DrawLiveLayer(SegmentId segment);
@@ -53,7 +54,7 @@ class RandomWorkload {
   void StartWaitDurable();
   void CheckQueries(SegmentId segment);
   ModelStore ReadStore();
-  static bool MatchesDespiteDamage(const ModelStore& damaged, const ModelStore& expected);
+  bool MatchesDespiteDamage(const ModelStore& damaged, const ModelStore& expected) const;
 
   StoreHost host_;
   Random& random_;
@@ -64,6 +65,7 @@ class RandomWorkload {
   const double wait_probability_;
   const bool uses_intent_log_;
   const IndexMode index_mode_;
+  const uint64_t initial_lost_leaf_count_ = GetCoverageCounts()["blockstore.leaf_lost"];
   bool is_damage_allowed_ = false;
   uint64_t next_value_ = 1;
   ModelStore model_;

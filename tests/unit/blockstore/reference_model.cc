@@ -90,6 +90,24 @@ bool ModelReplica::HasLiveLayer(Layer begin, Layer end) const {
   return false;
 }
 
+bool ModelReplica::ShowsOnlyContentOf(const ModelReplica& expected) const {
+  const auto get_visible = [](const ModelReplica& replica, uint64_t block, Layer layer) {
+    const auto visible = replica.FindVisible(block, layer);
+    return visible == replica.records.end() ? ModelRecord() : visible->second;
+  };
+  const auto is_consistent = [&](const auto& item) {
+    auto [block, layer] = item.first;
+    while (!layers.IsLive(layer)) ++layer;
+    const ModelRecord own = get_visible(*this, block, layer);
+    const ModelRecord other = get_visible(expected, block, layer);
+    return own == other || own.kind == RecordKind::kLost ||
+           (own.kind == RecordKind::kDamaged && other.kind == RecordKind::kData &&
+            own.checksum == other.checksum);
+  };
+  return std::ranges::all_of(records, is_consistent) &&
+         std::ranges::all_of(expected.records, is_consistent);
+}
+
 uint64_t ModelReplica::CountDataBlocks() const {
   return std::ranges::count_if(
       records, [](const auto& item) { return item.second.kind == RecordKind::kData; });

@@ -28,6 +28,9 @@ struct ModelReplica {
   ModelRecords::const_iterator FindVisible(uint64_t block, Layer layer) const;
   bool HasLiveLayer(Layer begin, Layer end) const;
   uint64_t CountDataBlocks() const;
+  // Returns whether each live layer sees for each block a kLost record, or what it sees in
+  // `expected`. Data may appear as kDamaged, with its checksum.
+  bool ShowsOnlyContentOf(const ModelReplica& expected) const;
 
   friend bool operator==(const ModelReplica&, const ModelReplica&) = default;
 

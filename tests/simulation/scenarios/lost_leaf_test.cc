@@ -1,0 +1,161 @@
+// The loss of both copies of an index leaf affects only its blocks, and peers restore them.
+
+#include "simulation/checker/stored_leaves.h"
+#include "simulation/scenarios/mirror_scenario.h"
+#include "simulation/scenarios/recovery_scenario.h"
+
+namespace petal {
+namespace {
+
+// The first leaf of each segment covers less than a stripe.
+class LostLeafTest : public MirrorScenario {
+ protected:
+  static constexpr uint64_t kStripeSize = kStripeBlocks * kBlockSize;
+  static constexpr DiskRequest kReadLaterStripes{RequestKind::kRead, 2 * kStripeSize,
+                                                 kDiskSize - 2 * kStripeSize};
+  static constexpr DiskRequest kReadSecondBlock{RequestKind::kRead, kBlockSize};
+
+  LostLeafTest()
+      : MirrorScenario({.cluster = {.timing = {.expulsion_timeout = 60s}},
+                        .storage = {.memory_budget = std::make_shared<MemoryBudget>(kTiB, 1)},
+                        .block_store = {.max_leaf_bytes = 200}}) {}
+
+  void DestroyFirstLeaves(const StorageNode& node) {
+    // Moves the watermarks past the writes in those leaves.
+    ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize - 2 * kStripeSize, 2 * kStripeSize}));
+    simulation_.RunFor(3s);
+    SimulatedDrive& drive = *node.GetDrives().front();
+    for (const blockstore::StoredLeaf& leaf : blockstore::FindStoredLeaves(drive)) {
+      if (leaf.blocks.begin == 0) blockstore::DestroyLeaf(drive, leaf);
+    }
+  }
+
+  // Writes every other block of the first stripe, and more to page the index of a spare.
+  Status WriteEvenBlocks() {
+    for (uint64_t offset = 0; offset < kStripeSize; offset += 2 * kBlockSize)
+      PETAL_RETURN_IF_ERROR(RunRequest({RequestKind::kWrite, offset}));
+    return RunRequest({RequestKind::kWrite, kStripeSize, 2 * kStripeSize});
+  }
+
+  // Checks that the loss ends without a read, and that both copies are then intact.
+  void CheckRestoration() {
+    simulation_.RunFor(70s);
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    EXPECT_TRUE(HasReached("blockstore.leaf_lost"));
+    const pb::ScrubResult scrub = cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub();
+    EXPECT_EQ(scrub.damaged_block_count(), 0);
+    EXPECT_EQ(scrub.mismatched_replica_count(), 0);
+    ASSERT_OK(ReadEachCopy());
+  }
+};
+
+TEST_F(LostLeafTest, HealthyPeerRestoresEveryLayer) {
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 3 * kBlockSize}));
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(WriteEvenBlocks());
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kBlockSize}));
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  ASSERT_OK(ReadDisk());
+  ASSERT_NO_FATAL_FAILURE(CheckRestoration());
+  EXPECT_TRUE(HasReached("blockstore.orphans_freed"));
+  ASSERT_OK(ReadEachCopy(0, "disk@old"));
+}
+
+TEST_F(LostLeafTest, CloneShowsItsParentOnlyWhereItHadNoRecord) {
+  ASSERT_OK(CreateSnapshot("image"));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'clone' parent: 'disk@image'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0'"));
+  for (uint64_t block = 0; block < 4 * kStripeBlocks; block += 2) {
+    const RequestKind kind = block % 6 == 0 ? RequestKind::kWriteZeroes : RequestKind::kWrite;
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "clone", {kind, block * kBlockSize}));
+  }
+  const pb::DiskInfo clone = cluster_.CallAdmin("show_disk", "name: 'clone'")->disks(0);
+  left_ = FindStorage(clone.segments(0).replicas(0).server());
+  right_ = FindStorage(clone.segments(0).replicas(1).server());
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  right_->Kill();
+  EXPECT_FALSE(cluster_.RunRequest(GetGateway(0), "clone", kReadFirstBlock, 5s).ok());
+  right_->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  right_->Kill();
+  ASSERT_OK(ReadDisk(0, "clone"));
+}
+
+TEST_F(LostLeafTest, SpareAndReturningPeerEachRestoreWhatTheyHold) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteEvenBlocks());
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+  EXPECT_FALSE(RunRequest(kReadSecondBlock, 5s).ok());
+  right_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LostLeafTest, PeerDoesNotRestoreABlockWhoseWriteItMissed) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteEvenBlocks());
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  StorageNode* const spare = FindReplica("spare");
+  spare->Kill();
+  spare->Wipe();
+  right_->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(RunRequest(kReadSecondBlock));
+  EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
+}
+
+TEST_F(LostLeafTest, MergeFromASpareWithALostLeafLosesNothing) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteEvenBlocks());
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*FindReplica("spare")));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  EXPECT_TRUE(HasReached("repair.source_has_lost_records"));
+  ASSERT_OK(RunRequest(kReadSecondBlock));
+  EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
+  left_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LostLeafTest, ExpelledPeerRestoresTheBlocksOfBothNewCopies) {
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(90s);
+  ASSERT_EQ(CountReplicas("current"), 2);
+  right_->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_EQ(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().damaged_block_count(), 0);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LostLeafTest, CopyToAnErasedPeerCarriesTheLossUntilTheBlocksAreWritten) {
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  right_->Kill();
+  right_->Wipe();
+  right_->Start();
+  simulation_.RunFor(90s);
+  ASSERT_EQ(CountReplicas("current"), 2);
+  left_->Kill();
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
+  left_->Start();
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LostLeafTest, DiskRecoveryLosesNoOtherBlock) {
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(90s);
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
+}
+
+}  // namespace
+}  // namespace petal
