@@ -24,7 +24,8 @@ enum class RecordKind : uint8_t {
   // hides its parent with it, because a tombstone without local data below it may be dropped.
   kWhiteout = 3,
   // The index leaf was lost, so the block's content in this layer group is unknown: it may have had
-  // any record, or none. Reads fail.
+  // any record, or none. Reads fail. It stands for the whole group, so no later write may be below
+  // an earlier record of its block, and no Install may end within the group.
   kLost = 4,
 };
 

@@ -16,9 +16,11 @@ struct StoredLeaf {
 // Returns the index leaves on `drive`, including those in blocks that have been freed.
 inline std::vector<StoredLeaf> FindStoredLeaves(const SimulatedDrive& drive) {
   const DriveImage image = drive.CopyImage();
+  const auto superblock = LoadStruct<Superblock>(*image.at(0));
   std::map<std::string_view, size_t> indexes;
   std::vector<StoredLeaf> leaves;
   for (const auto& [location, block] : image) {
+    if (location < superblock.GetFirstDataLocation()) continue;
     ByteReader reader(*block);
     BlockRange blocks = {reader.ReadVarint()};
     blocks.end = blocks.begin + reader.ReadVarint();

@@ -154,6 +154,7 @@ TEST_F(LostLeafTest, DiskRecoveryLosesNoOtherBlock) {
   simulation_.RunFor(90s);
   ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
   ASSERT_OK(RunRequest(kReadLaterStripes));
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
   EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
 }
 

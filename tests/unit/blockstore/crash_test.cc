@@ -127,6 +127,7 @@ TEST(CrashTest, DamageOfAPagedIndexNeverYieldsOlderData) {
 void RunLeafLossSeed(RandomWorkload& workload) {
   StoreHost& host = workload.GetHost();
   Random& random = host.GetSimulation().GetRandom();
+  workload.KeepLayerOrder();
   for (int round = 0; round < 4 && !testing::Test::HasFailure(); ++round) {
     workload.RunOperations(random.DrawBelow(200));
     host.Crash(random.DrawOneOf({CrashKind::kKill, CrashKind::kPowerLoss}));

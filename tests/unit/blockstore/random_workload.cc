@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "blockstore/device_format.h"
+#include "blockstore/index/layer_groups.h"
 
 namespace petal::blockstore {
 
@@ -75,7 +76,9 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
   const Layer head = GetReplica(segment).layers.head;
   return {{1, last.sequence + 1},
           last,
-          random_.DrawChance(0.9) ? head : static_cast<Layer>(random_.DrawBelow(head + 2))};
+          keeps_layer_order_ || random_.DrawChance(0.9)
+              ? head
+              : static_cast<Layer>(random_.DrawBelow(head + 2))};
 }
 
 void RandomWorkload::RunOperations(uint64_t count) {
@@ -175,11 +178,15 @@ void RandomWorkload::Install(SegmentId segment) {
   LayerRange layers;
   if (random_.DrawChance(0.3)) layers.begin = DrawLiveLayer(segment);
   if (random_.DrawChance(0.3)) layers.end = layers.begin + random_.DrawBetween(1, 3);
+  if (keeps_layer_order_) {
+    layers.begin = std::min(layers.begin, replica.layers.head);
+    layers.end = GetLayerGroup(replica.layers, layers.end - 1).end;
+  }
+  const Layer max_layer = replica.layers.head + (keeps_layer_order_ ? 0 : 1);
   ModelRecords installed;
   for (uint64_t count = random_.DrawBelow(8); count > 0; --count) {
     const uint64_t block = random_.DrawBetween(blocks.begin, blocks.end - 1);
-    const Layer layer =
-        random_.DrawBetween(layers.begin, std::min(layers.end - 1, replica.layers.head + 1));
+    const Layer layer = random_.DrawBetween(layers.begin, std::min(layers.end - 1, max_layer));
     ModelRecord record = MakeDataRecord(segment, block, next_value_++);
     if (random_.DrawChance(0.2)) {
       record = {};

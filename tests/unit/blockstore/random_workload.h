@@ -21,6 +21,8 @@ class RandomWorkload {
   StoreHost& GetHost() { return host_; }
   // From now on, data may read as damaged.
   void AllowDamage() { is_damage_allowed_ = true; }
+  // From now on, mutations keep to the order of layers that RecordKind::kLost relies on.
+  void KeepLayerOrder() { keeps_layer_order_ = true; }
 
   void RunOperations(uint64_t count);
   void SetProperties();
@@ -67,6 +69,7 @@ class RandomWorkload {
   const IndexMode index_mode_;
   const uint64_t initial_lost_leaf_count_ = GetCoverageCounts()["blockstore.leaf_lost"];
   bool is_damage_allowed_ = false;
+  bool keeps_layer_order_ = false;
   uint64_t next_value_ = 1;
   ModelStore model_;
   ModelStore confirmed_model_;

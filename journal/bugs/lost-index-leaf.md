@@ -1,0 +1,35 @@
+# A lost index leaf failed its whole device
+
+## Problem
+
+With two servers and `index_memory = "256K"`, one server was erased, and both copies of one leaf on the other were zeroed. The device failed,
+`status` advised `disk recover`, and that discarded nearly the whole disk, although 95 of 96 sampled blocks had still been readable.
+
+## Why a damaged record did not suffice
+
+A `kDamaged` record has a checksum, so any replica with that checksum can restore it, and an install over the same data keeps that data.
+A lost leaf leaves neither checksums nor the knowledge of which blocks had records.
+
+| option | verdict |
+|---|---|
+| Fail the replica instead of the device. | `disk recover` would still discard a whole segment. |
+| Keep the masks of each leaf in the log. | 9 GiB for a sparse 40 TB server, and still no checksums. |
+| A list of lost ranges beside the index. | Every query, mutation and transfer would have to consult it. |
+| One lost record for all layers of a block. | Repair filters records by layer in three places, and each would have turned it into zeros. |
+| **A lost record for each block and layer group.** | Writes, trims, compaction and repair need no new case. Runs of identical pages keep it at 4 KiB for each group. |
+
+## Consequences
+
+- Repair lists lost records one by one, and a sparse leaf could span 2^32 blocks. A stored leaf now spans at most 1 GiB.
+- Equality with a peer follows from versions and change logs, as in a delta sync (`lost_records.cc`).
+- A spare's lost records spread through a merge, and then through the delta sync of the returning survivor, which had the only intact copy.
+  So the target of a repair applies the same rule to its own records first.
+- A flatten skips the blocks that the clone has. A lost record may turn out to be no record, so the replica refuses that fill.
+- The location set has no owner for each location. The orphans are found by mark and sweep. Their existence follows from the totals, so no flag is stored.
+- A read alone does not make the loss durable, because eight failed reads can still be transient.
+
+## What the crash test found
+
+With mutations in any layer, 5 of 1,500 seeds showed wrong content. They vanished when the workload kept the order that replication keeps:
+no write below an earlier record of its block, and no install that ends within a layer group. `RecordKind::kLost` states that rule.
+A lost record at the top of its group would tolerate the first, but a read through a deleted layer below it would then see zeros.
