@@ -12,9 +12,12 @@ namespace petal {
 // become durable in order with the store's other mutations.
 class BlobTable {
  public:
+  // Stored on devices.
+  enum Index : uint32_t { kDisks = 0, kBackup = 1, kRemovals = 2, kAnnouncementTargets = 3 };
+
   static constexpr uint32_t kKeyCount = kSegmentBlockLimit / BlockStore::kMaxTransferBlocks;
 
-  BlobTable(EventLoop& loop, BlockStore& store, uint32_t table_index)
+  BlobTable(EventLoop& loop, BlockStore& store, Index table_index)
       : loop_(loop), store_(store), segment_{kReservedDiskId, table_index} {}
 
   // Replaces the value atomically. An empty value deletes the key.

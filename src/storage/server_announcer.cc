@@ -13,14 +13,40 @@ constexpr size_t kMaxAnnouncementCount = 256;
 
 }  // namespace
 
+std::optional<BlobTable> ServerAnnouncer::FindTargetTable() const {
+  for (LocalStore* store : stores_) {
+    if (store->GetHealth().ok())
+      return BlobTable(node_.loop, store->GetBlocks(), BlobTable::kAnnouncementTargets);
+  }
+  return std::nullopt;
+}
+
+Task<> ServerAnnouncer::LoadTargets() {
+  std::optional<BlobTable> table = FindTargetTable();
+  if (!table || table->ListKeys().empty()) co_return;
+  const StatusOr<std::string> value = co_await table->ReadValue(0);
+  pb::AddressList list;
+  if (!has_leader_response_ && value.ok() && list.ParseFromString(*value)) ReplaceTargets(list);
+}
+
 void ServerAnnouncer::SetTargets(const pb::Response& response) {
-  const auto& addresses = response.last_server_addresses();
-  std::erase_if(targets_,
-                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
-  for (const std::string& address : addresses) {
-    if (address != address_) targets_.try_emplace(address);
+  has_leader_response_ = true;
+  pb::AddressList list;
+  *list.mutable_addresses() = response.last_server_addresses();
+  if (!ReplaceTargets(list)) return;
+  if (std::optional<BlobTable> table = FindTargetTable())
+    table->PutValue(0, list.SerializeAsString()).IgnoreError();
+}
+
+bool ServerAnnouncer::ReplaceTargets(const pb::AddressList& list) {
+  size_t change_count = std::erase_if(targets_, [&](const auto& entry) {
+    return std::ranges::count(list.addresses(), entry.first) == 0;
+  });
+  for (const std::string& address : list.addresses()) {
+    if (address != address_ && targets_.try_emplace(address).second) ++change_count;
   }
   if (!targets_.empty()) timer_.StartIfIdle(Duration::zero(), [this] { SendAnnouncements(); });
+  return change_count != 0;
 }
 
 void ServerAnnouncer::SendAnnouncements() {

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/peer_probe.h"
 #include "runtime/task.h"
+#include "storage/blob_table.h"
+#include "storage/local_store.h"
 
 namespace petal {
 
@@ -13,9 +17,12 @@ namespace petal {
 // has named, and the servers there pass the announcements on to their gateways.
 class ServerAnnouncer {
  public:
-  ServerAnnouncer(Node& node, std::string address)
-      : node_(node), address_(std::move(address)), timer_(node.loop) {}
+  // `stores` must outlive this object. They keep the targets for a restart without a leader.
+  ServerAnnouncer(Node& node, std::string address, const std::vector<LocalStore*>& stores)
+      : node_(node), address_(std::move(address)), stores_(stores), timer_(node.loop) {}
 
+  // Continues the announcements of the previous process, unless SetTargets has been called.
+  Task<> LoadTargets();
   // Repeats the announcement at the last_server_addresses of the leader's `response`, until the
   // next call.
   void SetTargets(const pb::Response& response);
@@ -31,11 +38,17 @@ class ServerAnnouncer {
     Time receive_time;
   };
 
+  // On the first working store; nothing if there is none.
+  std::optional<BlobTable> FindTargetTable() const;
+  // Returns whether the targets have changed.
+  bool ReplaceTargets(const pb::AddressList& list);
   void SendAnnouncements();
   void RemoveExpiredAnnouncements();
 
   Node& node_;
   const std::string address_;
+  const std::vector<LocalStore*>& stores_;
+  bool has_leader_response_ = false;
   // Both by address.
   std::map<std::string, ProbeConnection> targets_;
   std::map<std::string, Announcement> announcements_;

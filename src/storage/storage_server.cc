@@ -105,6 +105,7 @@ class StorageNode final : public StorageServer,
     // A device that hangs joins later, if it recovers.
     const Time deadline = node_.loop.GetTime() + node_.GetTiming().device_timeout;
     while (booting_count_ != 0 && node_.loop.GetTime() < deadline) co_await Sleep(node_.loop, 1ms);
+    tasks_.Spawn(announcer_.LoadTargets());
     leader_.Start();
     tasks_.Spawn(PollRevocations(node_, leader_, stores_.GetKnownAddresses(),
                                  [this] { recovery_records_.SaveRevocations(); }));
@@ -501,7 +502,7 @@ class StorageNode final : public StorageServer,
   ChannelListener listener_;
   LeaderLink leader_;
   PeerProber prober_{node_, leader_};
-  ServerAnnouncer announcer_{node_, options_.address};
+  ServerAnnouncer announcer_{node_, options_.address, booted_stores_};
   RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
   DeviceChanger device_changer_{node_.loop, host_, stores_, *this};
   bool is_stopping_ = false;

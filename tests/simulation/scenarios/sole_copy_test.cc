@@ -243,6 +243,25 @@ TEST_P(SoleCopyTest, WaitsForAServerThatRegisteredJustBeforeTheLeaderFailed) {
   ASSERT_TRUE(WaitForSuccess(10s));
 }
 
+TEST_P(SoleCopyTest, WaitsForAnAddedServerThatRestartedWithoutALeader) {
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
+  network_.Partition({"storage-2"}, {left_->GetName()});
+  StorageNode& added_server = cluster_.AddStorageNode();
+  simulation_.RunFor(1s);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  added_server.PowerOff();
+  network_.UnblockLink(added_server.GetName(), left_->GetName());
+  network_.UnblockLink(left_->GetName(), added_server.GetName());
+  simulation_.RunFor(10s);
+  ASSERT_OK(RunRequest({GetParam()}, 5ms));
+  added_server.Start();
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(SubmitRequest());
+  ASSERT_FALSE(WaitForSuccess(10s));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_TRUE(WaitForSuccess(10s));
+}
+
 // See journal/bugs/isolated-gateway-misses-added-server.md.
 TEST_P(SoleCopyTest, IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition) {
   ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
