@@ -210,6 +210,10 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   }
   alarm(kShutdownTimeoutSeconds);
   for (ServiceThread& thread : threads) thread.Stop(/*hand_over=*/signal_number == SIGTERM);
+  if (signal_number == 0 || !services.record_stop) return status;
+  threads.clear();
+  if (const Status recorded = services.record_stop(); !recorded.ok())
+    spdlog::warn("no record of the stop: {}", GetMessage(recorded));
   return status;
 }
 

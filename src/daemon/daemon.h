@@ -58,6 +58,8 @@ struct DaemonServices {
   uint32_t worker_count = 0;
   // Null if the role has none.
   std::shared_ptr<ProcessHandover> handover;
+  // If set, it runs after a stop signal, once every service has been destroyed.
+  std::function<Status()> record_stop;
 };
 
 struct DaemonOptions {

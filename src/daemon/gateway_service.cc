@@ -25,6 +25,7 @@ namespace {
 // costs CPU. See journal/gateway-threads.md.
 constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
+constexpr char kFinalWatermarksFileName[] = "final-watermarks";
 
 // What the threads of one gateway daemon share. It outlives them.
 struct GatewayDaemon {
@@ -34,6 +35,7 @@ struct GatewayDaemon {
   uint32_t started_count = 0;
   Status start_status;
   std::shared_ptr<GatewayHandover> handover;
+  std::shared_ptr<HostWatermarks> watermarks;
   GatewayOptions options;
 };
 
@@ -77,9 +79,12 @@ Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
     client.exited_instance_ids = lock.exited_instance_ids;
   }
   PETAL_ASSIGN_OR_RETURN(const HostMemory memory, OpenHostMemory(daemon));
-  const auto watermarks = std::make_shared<HostWatermarks>(memory);
-  client.watermark_store = watermarks;
-  if (!client.is_successor) client.earlier_watermarks = watermarks->LoadArrays();
+  daemon.watermarks = std::make_shared<HostWatermarks>(memory);
+  client.watermark_store = daemon.watermarks;
+  if (!client.is_successor) {
+    daemon.watermarks->RestoreFinalArrays(daemon.config.state_directory / kFinalWatermarksFileName);
+    client.earlier_watermarks = daemon.watermarks->LoadArrays();
+  }
   handover.SetInstance(client.instance_id, memory.GetId());
   return absl::OkStatus();
 }
@@ -165,7 +170,10 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   return DaemonServices{
       std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
       config.uses_socket_workers ? StreamBalancer::ChooseWorkerCount(thread_count) : 0,
-      daemon->handover};
+      daemon->handover, [daemon] {
+        return daemon->watermarks->SaveFinalArrays(daemon->config.state_directory /
+                                                   kFinalWatermarksFileName);
+      }};
 }
 
 }  // namespace

@@ -1,6 +1,12 @@
 #include "daemon/host_watermarks.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <atomic>
+
+#include "base/bytes.h"
+#include "runtime/files.h"
 
 namespace petal {
 
@@ -70,6 +76,35 @@ std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
     }
   }
   return reports;
+}
+
+// The file holds the XXH3-64 of the records, and the records.
+Status HostWatermarks::SaveFinalArrays(const std::filesystem::path& path) {
+  const std::lock_guard lock(mutex_);
+  ScanRecords();
+  if (records_.empty()) return absl::OkStatus();
+  const std::string_view records = AsStringView(memory_.GetBytes().first(end_offset_));
+  const uint64_t checksum = XXH3_64bits(records.data(), records.size());
+  return WriteFile(path, std::string(AsStringView(GetStructBytes(checksum))).append(records));
+}
+
+void HostWatermarks::RestoreFinalArrays(const std::filesystem::path& path) {
+  const std::lock_guard lock(mutex_);
+  ScanRecords();
+  const std::string content = ReadFile(path).value_or("");
+  if (end_offset_ == 0 && content.size() >= sizeof(uint64_t) + sizeof(Header) &&
+      content.size() + sizeof(Header) <= memory_.GetBytes().size()) {
+    const ByteSpan records = AsBytes(content).subspan(sizeof(uint64_t));
+    if (LoadStruct<uint64_t>(AsBytes(content)) == XXH3_64bits(records.data(), records.size())) {
+      // The first header comes last, so the memory stays empty if the process is killed before.
+      std::ranges::copy(records.subspan(sizeof(Header)),
+                        memory_.GetBytes().data() + sizeof(Header));
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+      std::ranges::copy(records.first(sizeof(Header)), memory_.GetBytes().data());
+    }
+  }
+  std::error_code error;
+  std::filesystem::remove(path, error);
 }
 
 StatusOr<WatermarkArray> HostWatermarks::CreateArray(uint64_t instance, DiskId disk,

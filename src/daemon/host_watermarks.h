@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -22,6 +23,12 @@ class HostWatermarks final : public WatermarkStore {
 
   // Returns the arrays of earlier processes that name a generation, and removes their others.
   std::vector<pb::EarlierWatermarks> LoadArrays();
+
+  // Keeps the arrays over a reboot. Their instances must have ended, so that any copy of the file
+  // is exact.
+  Status SaveFinalArrays(const std::filesystem::path& path);
+  // Fills an empty memory from that file, if it exists and is intact, and removes the file.
+  void RestoreFinalArrays(const std::filesystem::path& path);
 
   StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
                                        uint32_t segment_count) override;

@@ -40,9 +40,12 @@ class MetadataService final : public Service {
   }
 
   void HandOver(Callback on_done) override {
+    if (server_->IsSoleVoter()) return on_done();
     server_->HandOver();
     tasks_.Spawn(WaitUntilFollower(std::move(on_done)));
   }
+
+  void RecordStop(Callback on_done) override { server_->RecordStop(std::move(on_done)); }
 
   void ReportMetrics(MetricSink& sink) override { server_->ReportMetrics(sink); }
 

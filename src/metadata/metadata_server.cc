@@ -53,7 +53,14 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   }
 
   bool IsLeader() const override { return leader_ != nullptr; }
+  bool IsSoleVoter() const override { return log_->GetVoterCount() == 1; }
   void HandOver() override { log_->TransferLeadership(); }
+
+  void RecordStop(Callback on_done) override {
+    const bool has_peers = state_.feature_level >= kFeatureLevelV06 && log_->GetVoterCount() > 1;
+    if (!has_peers && !HasStoresAsBootWitnesses(state_, *log_)) return on_done();
+    log_->RecordStop(std::move(on_done));
+  }
 
   void ReportMetrics(MetricSink& sink) override {
     // Measuring serializes the state, so it is repeated less often as the state grows.

@@ -43,9 +43,12 @@ class MetadataServer {
   virtual ~MetadataServer() = default;
 
   virtual bool IsLeader() const = 0;
+  virtual bool IsSoleVoter() const = 0;
 
   // Hands leadership to another server, for a planned shutdown.
   virtual void HandOver() = 0;
+  // Records a clean stop, if that can prove the state after a reboot. The server must exit next.
+  virtual void RecordStop(Callback on_done) = 0;
 
   virtual void ReportMetrics(MetricSink& sink) = 0;
 };

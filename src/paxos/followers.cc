@@ -6,6 +6,26 @@
 #include "paxos/vote_history.h"
 
 namespace petal::paxos {
+namespace {
+
+// `member` is a Header or a MemberState.
+template <typename Message>
+uint64_t ComputeBootDigest(const Context& context, const Message& member) {
+  uint64_t digest = member.history().boot_nonce();
+  for (const VoteHistory& history : member.recorded_histories()) {
+    if (std::ranges::count(context.configuration.voters(), history.member_id(),
+                           &Voter::member_id) != 0)
+      digest ^= history.boot_nonce();
+  }
+  return digest;
+}
+
+bool HasVotedWithLog(const Followers::Follower& follower, uint64_t sequence, uint64_t slot) {
+  return follower.outcome == Accepted::VOTED && follower.voted_sequence >= sequence &&
+         follower.chosen_slot >= slot;
+}
+
+}  // namespace
 
 void Followers::Reset() {
   followers_.clear();
@@ -22,6 +42,7 @@ bool Followers::RecordReply(const Header& header, const Accepted& accepted) {
     follower.outcome = accepted.outcome();
     follower.is_storage_stalled = accepted.is_storage_stalled();
     follower.doubt = header.doubt();
+    follower.boot_digest = ComputeBootDigest(context_, header);
   }
   if (accepted.outcome() != Accepted::VOTED || !IsFromCurrentBoot(context_, header)) return false;
   follower.voted_sequence = std::max(follower.voted_sequence, accepted.sequence());
@@ -75,14 +96,26 @@ bool Followers::ProvesLog(uint64_t sequence, uint64_t slot) const {
   };
   count_witness(context_.store.GetState().doubt());
   for (const auto& [address, follower] : followers_) {
-    if (follower.outcome == Accepted::VOTED && follower.voted_sequence >= sequence &&
-        follower.chosen_slot >= slot) {
-      count_witness(follower.doubt);
-    }
+    if (HasVotedWithLog(follower, sequence, slot)) count_witness(follower.doubt);
   }
   // At most one member has an old image, and a quorum of several members has two.
   return intact_count >= context_.GetQuorumSize() ||
-         witness_count >= std::max(2, context_.configuration.voters_size());
+         witness_count >= std::max(2, context_.configuration.voters_size()) ||
+         AreAllVotersIntact(sequence, slot);
+}
+
+bool Followers::AreAllVotersIntact(uint64_t sequence, uint64_t slot) const {
+  const auto has_complete_boots = [](const Doubt& doubt) {
+    return !doubt.has_new_identity() && (!doubt.may_be_old_image() || doubt.follows_clean_stop());
+  };
+  const MemberState& state = context_.store.GetState();
+  const uint64_t boot_digest = ComputeBootDigest(context_, state);
+  return context_.configuration.voters_size() > 1 && has_complete_boots(state.doubt()) &&
+         std::ranges::all_of(context_.ListPeers(), [&](const std::string& address) {
+           const Follower& follower = followers_.at(address);
+           return HasVotedWithLog(follower, sequence, slot) && has_complete_boots(follower.doubt) &&
+                  follower.boot_digest == boot_digest;
+         });
 }
 
 bool Followers::HaveAllAccepted(uint64_t slot) const {

@@ -19,6 +19,8 @@ class Followers {
     Accepted::Outcome outcome = Accepted::REJECTED;
     bool is_storage_stalled = false;
     Doubt doubt;
+    // Identifies the boots of all voters, as it has recorded them.
+    uint64_t boot_digest = 0;
 
     // Of its last vote.
     uint64_t boot_nonce = 0;
@@ -54,6 +56,10 @@ class Followers {
   std::optional<std::string> SelectSuccessor() const;
 
  private:
+  // Whether no voter has lost a vote. A quorum records each boot before it votes, so voters that
+  // agree on each other's boots refute an image from before a clean stop's next boot.
+  bool AreAllVotersIntact(uint64_t sequence, uint64_t slot) const;
+
   const Context& context_;
   std::map<std::string, Follower> followers_;  // By address.
 };

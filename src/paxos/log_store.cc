@@ -77,6 +77,13 @@ void LogStore::RecordLossOfVotes() {
   }
 }
 
+void LogStore::RecordNewIdentity() {
+  RecordLossOfVotes();
+  if (state_.has_doubt() && !state_.doubt().has_new_identity()) {
+    EditState().mutable_doubt()->set_has_new_identity(true);
+  }
+}
+
 void LogStore::Compact(uint64_t slot) {
   is_dirty_ = true;
   batch_.compacted_slot = std::max(batch_.compacted_slot, slot);

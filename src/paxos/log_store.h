@@ -37,6 +37,8 @@ class LogStore {
   void PutEntry(Entry entry);
   // Sets Doubt::lacks_earlier_votes, unless the log is proven.
   void RecordLossOfVotes();
+  // Also sets Doubt::has_new_identity.
+  void RecordNewIdentity();
   // Deletes the entries up to `slot`, which a durable snapshot must cover.
   void Compact(uint64_t slot);
 

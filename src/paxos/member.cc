@@ -40,13 +40,31 @@ Status Member::Recover() {
                     stored_address, context_.options.address));
   }
   PETAL_RETURN_IF_ERROR(learner_.Recover(std::move(image.snapshot)));
-  if (!image.member_state.empty() && !image.is_latest.value_or(false)) {
-    Doubt& doubt = *context_.store.EditState().mutable_doubt();
-    doubt.set_may_be_old_image(true);
-    if (image.is_latest.has_value()) doubt.set_is_old_image(true);
-  }
+  if (!image.member_state.empty()) RecordRestart(image.is_latest);
   tick_timer_.Start(Duration::zero(), [this] { HandleTick(); });
   return absl::OkStatus();
+}
+
+void Member::RecordRestart(std::optional<bool> is_latest) {
+  MemberState& state = context_.store.EditState();
+  const bool had_stopped = state.has_stopped();
+  state.clear_has_stopped();
+  if (had_stopped && context_.configuration.voters_size() == 1) state.mutable_doubt();
+  // A peer's record of an undone boot refutes only the first boot that replaces it.
+  if (state.has_doubt()) state.mutable_doubt()->clear_follows_clean_stop();
+  if (is_latest.value_or(false)) return;
+  Doubt& doubt = *state.mutable_doubt();
+  doubt.set_follows_clean_stop(had_stopped && !doubt.may_be_old_image() && !is_latest.has_value());
+  doubt.set_may_be_old_image(true);
+  if (is_latest.has_value()) doubt.set_is_old_image(true);
+}
+
+void Member::RecordStop(Callback on_done) {
+  context_.store.EditState().set_has_stopped(true);
+  tick_timer_.Cancel();
+  boot_verifier_.Reset();
+  leader_.Stop();
+  context_.store.Sync(std::move(on_done));
 }
 
 void Member::TakeNewIdentity() {
@@ -54,7 +72,7 @@ void Member::TakeNewIdentity() {
   history.Clear();
   history.set_member_id(context_.GenerateNonce());
   if (!IsProven()) context_.store.EditState().mutable_doubt()->Clear();
-  context_.store.RecordLossOfVotes();
+  context_.store.RecordNewIdentity();
   context_.store.Sync();
   boot_verifier_.Reset();
   leader_.Stop();
@@ -62,7 +80,7 @@ void Member::TakeNewIdentity() {
 
 void Member::ReceiveMessage(std::string_view bytes) {
   Message message;
-  if (context_.store.IsBacklogged() ||
+  if (HasStopped() || context_.store.IsBacklogged() ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
@@ -147,7 +165,7 @@ void Member::UpdateDoubt(const Message& message) {
          message.has_fetch_reply() || !message.probe_reply().page().entries().empty())) {
       context_.store.EditState().mutable_doubt();
     }
-    if (!context_.IsSelfListed()) context_.store.RecordLossOfVotes();
+    if (!context_.IsSelfListed()) context_.store.RecordNewIdentity();
   } else if (!IsProven() && message.has_accept() && context_.IsVoter() &&
              message.accept().ballot() == context_.GetPromised() &&
              header.chosen_slot() == context_.GetChosenSlot() &&
@@ -241,6 +259,7 @@ void Member::SearchForGroup() {
 }
 
 void Member::Advance() {
+  if (HasStopped()) return;
   // An identity that has voted never returns to the configuration.
   if (context_.store.GetState().history().boot_count() != 0 && !context_.IsSelfListed()) {
     MarkCovered("paxos.removed_identity_retired");

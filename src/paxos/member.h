@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,6 +32,7 @@ class Member final : public ReplicatedLog {
   void ReplaceMember(const std::string& old_address, const std::string& new_address,
                      StatusCallback on_done) override;
   void TransferLeadership() override { leader_.TransferLeadership(); }
+  void RecordStop(Callback on_done) override;
   bool IsProven() const override { return !context_.store.GetState().has_doubt(); }
   uint64_t GetProofRound() const override { return leader_.GetProofSequence(); }
   void MarkProven() override { context_.store.EditState().clear_doubt(); }
@@ -44,6 +46,9 @@ class Member final : public ReplicatedLog {
   std::vector<MemberStatus> ListMembers() const override;
 
  private:
+  bool HasStopped() const { return context_.store.GetState().has_stopped(); }
+  // `is_latest` is that of the StorageImage.
+  void RecordRestart(std::optional<bool> is_latest);
   void HandleOtherGroup(const Header& header);
   // Returns whether the sender has chosen a value that differs from this member's.
   bool HasForkedLog(const Header& header) const;

@@ -129,6 +129,7 @@ std::vector<MemberStatus> Membership::ListMembers(const std::string& leader_addr
     }
     member.may_be_old_image = doubt.may_be_old_image();
     member.is_old_image = doubt.is_old_image();
+    member.follows_clean_stop = doubt.follows_clean_stop();
     members.push_back(std::move(member));
   };
   for (const Voter& voter : context_.configuration.voters()) add_member(voter.address(), true);

@@ -67,6 +67,8 @@ struct MemberStatus {
   // Only while the log is unproven: the member has restarted, and nothing vouches for its storage.
   bool may_be_old_image = false;
   bool is_old_image = false;
+  // With may_be_old_image: the storage is complete unless a later start has been undone.
+  bool follows_clean_stop = false;
   // It runs, and has chosen a value that this member's log lacks.
   bool has_forked_log = false;
 };
@@ -111,6 +113,10 @@ class ReplicatedLog {
 
   // Hands leadership, if it holds it, to an up-to-date member; for a planned shutdown.
   virtual void TransferLeadership() = 0;
+  // Stops voting and leading for good, and records that durably. The next start of a sole member is
+  // then unproven even without a reboot: before MarkProven, its application must record that start
+  // on other nodes, which can then refute an image of this stop.
+  virtual void RecordStop(Callback on_done) = 0;
 
   // Whether the log provably holds every value that was ever chosen. A leader that relies on a
   // member which may have started from an old image is unproven, until all members or a majority of

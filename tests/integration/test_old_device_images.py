@@ -5,15 +5,19 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, run_checked, wait_until
+from local_cluster import LocalCluster, is_process_running, run_checked, wait_until
 from machine_reboot import clear_host_memory, power_off
 from nbd_io import BLOCK_SIZE, has_pattern, open_nbd, send_read, write_pattern
 
 
 @pytest.fixture
-def cluster(new_cluster: LocalCluster) -> LocalCluster:
-    """A healthy cluster of three storage servers, whose attached disk "vm" holds pattern 1."""
-    new_cluster.create("--device-size", "128M")
+def cluster(new_cluster: LocalCluster, request: pytest.FixtureRequest) -> LocalCluster:
+    """A healthy cluster of three storage servers, whose attached disk "vm" holds pattern 1.
+
+    An indirect parameter is the number of metadata servers.
+    """
+    new_cluster.create("--device-size", "128M",
+                       "--metadata-servers", str(getattr(request, "param", 3)))
     wait_until(lambda: new_cluster.run_json("status")["feature_level"] >= 3, "the level is raised")
     write_pattern(new_cluster.create_attached_disk("vm", "64M"), seed=1)
     new_cluster.wait_until_healthy()
@@ -60,11 +64,17 @@ def test_killed_processes_serve_without_one_server(cluster: LocalCluster,
     write_pattern(cluster.attach_disk("unwritten"), seed=1)
 
 
-@pytest.mark.parametrize("order", ["cluster down", "gateway storage metadata",
-                                   "metadata storage gateway"])
+@pytest.mark.parametrize(("cluster", "order"), [
+    (3, "cluster down"), (3, "gateway storage metadata"), (3, "metadata storage gateway"),
+    (3, "storage metadata gateway"), (3, "simultaneous"), (1, "cluster down"), (1, "simultaneous"),
+], indirect=["cluster"])
 def test_orderly_shutdown_serves_without_one_server(cluster: LocalCluster, order: str) -> None:
     if order == "cluster down":
         cluster.manage("down")
+    elif order == "simultaneous":
+        pids = [cluster.get_pid(node) for node in cluster.list_nodes()]
+        cluster.kill_nodes(*cluster.list_nodes(), signal_number=signal.SIGTERM)
+        wait_until(lambda: not any(map(is_process_running, pids)), "every node exits")
     else:
         for role in order.split():
             for node in cluster.list_nodes(role):

@@ -60,7 +60,7 @@ class Leader final : private StateObserver {
   ServerSessions servers_;
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
-  StateProof proof_{context_, servers_, gateways_};
+  StateProof proof_{context_, monitor_, servers_, gateways_};
   BackupWriter backup_writer_{context_, servers_};
   LastServerFinder last_servers_{context_, monitor_, gateways_};
   FailureDetector detector_;

@@ -12,11 +12,8 @@ using ::testing::HasSubstr;
 
 class OldImageTest : public MirrorScenario {
  protected:
-  explicit OldImageTest(size_t storage_count = 2, FeatureLevel level = kMaxFeatureLevel,
-                        size_t metadata_count = 3)
-      : MirrorScenario({.metadata_count = metadata_count,
-                        .storage_count = storage_count,
-                        .cluster = {.max_feature_level = level}}) {}
+  explicit OldImageTest(size_t storage_count = 2, FeatureLevel level = kMaxFeatureLevel)
+      : MirrorScenario({.storage_count = storage_count, .cluster = {.max_feature_level = level}}) {}
 
   void PowerOffSite() {
     CrashOwner();
@@ -252,27 +249,6 @@ TEST_F(OldImageDuringUpgradeTest, HostMemoryRevealsImagesOfBothMembers) {
   right_->RestoreImage(right_image);
   StartNodesExcept(nullptr);
   ExpectReadToWait();
-}
-
-class SoleMetadataServerStopTest : public OldImageTest {
- protected:
-  SoleMetadataServerStopTest()
-      : OldImageTest(/*storage_count=*/3, kMaxFeatureLevel, /*metadata_count=*/1) {}
-};
-
-// No other node records the clean stop of a metadata server.
-TEST_F(SoleMetadataServerStopTest, KnownBugDetachedDiskWaitsForALostStorageServer) {
-  constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
-  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
-  StopServersCleanly();
-  PowerOffSite();
-  StartNodesExcept(left_);
-  const bool is_attached = cluster_.CallAdmin("attach_disk", kAttachment).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached), "is_attached");
-  ASSERT_OK(cluster_.CallAdmin("trust_servers", "names: 'metadata-0'"));
-  simulation_.RunFor(5s);
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
-  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

@@ -28,6 +28,20 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     simulation_.RunFor(10s);
   }
 
+  template <typename Node>
+  void StopCleanly(Node& node) {
+    bool has_stopped = false;
+    node.GetServer()->RecordStop([&] { has_stopped = true; });
+    EXPECT_TRUE(simulation_.RunUntil([&] { return has_stopped; }, 10s));
+    node.Kill();
+  }
+
+  void StopAllServersCleanly() {
+    GetGateway(0).Kill();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) StopCleanly(node);
+    for (StorageNode& node : cluster_.GetStorageNodes()) StopCleanly(node);
+  }
+
   // Only metadata-0, metadata-2 and storage-0 start again, and none knows the last changes.
   void LoseBypassAndCommand() {
     GetMetadata(2).Kill();
@@ -57,7 +71,6 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     return fmt::format("{}", fmt::join(response.status().problems(), "\n"));
   }
 
- private:
   std::optional<MetadataNode::Image> image_;
 };
 
@@ -164,6 +177,40 @@ TEST_P(SoleMemberProofTest, RebootedMemberWaitsForEveryStorageServer) {
   GetStorage(0).Start();
   simulation_.RunFor(10s);
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(SoleMemberProofTest, OrderlyShutdownServesWithoutOneStorageServer) {
+  StopAllServersCleanly();
+  CyclePower({&GetStorage(0), &GetStorage(1)});
+  EXPECT_FALSE(ListDisks().ok());
+  GetStorage(1).Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(WriteDisk());
+}
+
+TEST_P(SoleMemberProofTest, ImageOfACleanStopIsRefutedWithoutOneStorageServer) {
+  StopAllServersCleanly();
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  CyclePower({&GetStorage(0)});
+  ASSERT_OK(WriteDisk());
+  image_ = image;
+  CyclePower({&GetStorage(1)});
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+// An image of the stop would otherwise pass without that server.
+TEST_P(SoleMemberProofTest, StartAfterACleanStopWaitsForASecondStorageServer) {
+  StopAllServersCleanly();
+  GetStorage(0).Start();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    GetMetadata(0).Kill();
+    GetMetadata(0).Start();
+    EXPECT_FALSE(ListDisks().ok());
+  }
+  GetStorage(1).Start();
+  ASSERT_OK(ListDisks());
 }
 
 TEST_P(SoleMemberProofTest, DeviceThatWasReplacedBeforeThePowerLossIsNotAwaited) {

@@ -32,6 +32,22 @@ TEST_F(HostWatermarksTest, ArrayOfAnExitedInstanceIsFinal) {
       "watermarks { segment { disk: 1 index: 2 } version { generation: 1 } is_final: true }");
 }
 
+TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
+  const std::filesystem::path path = GetDirectory() / "final-watermarks";
+  HostWatermarks store = OpenStore();
+  store.CreateArray(kInstance, /*disk=*/1, 1).value()[0].Store({3, 4});
+  for (const bool is_damaged : {true, false}) {
+    ASSERT_TRUE(store.SaveFinalArrays(path).ok());
+    std::string content = ReadFile(path).value();
+    if (is_damaged) ++content.back();
+    ASSERT_TRUE(WriteFile(path, content).ok());
+    HostWatermarks rebooted(HostMemory::Open(path, HostWatermarks::kMemoryLayout, 4 * kKiB));
+    rebooted.RestoreFinalArrays(path);
+    EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
+    EXPECT_FALSE(std::filesystem::exists(path));
+  }
+}
+
 TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
   OpenStore().CreateArray(kInstance, /*disk=*/1, 2).value()[1].Store({3, 4});
   EXPECT_EQ(OpenStore().CreateArray(kInstance, /*disk=*/1, 2).value()[1].Load(), (Version{3, 4}));

@@ -13,6 +13,18 @@ class ProofTest : public Scenario {
     node.Start();
   }
 
+  void StopCleanly(TestNode& node) {
+    bool has_stopped = false;
+    node.log->RecordStop([&] { has_stopped = true; });
+    EXPECT_TRUE(WaitUntil([&] { return has_stopped; }));
+    node.Crash(CrashKind::kKill);
+  }
+
+  void ShutDown(TestNode& node) {
+    StopCleanly(node);
+    node.storage.ClearHostMemory();
+  }
+
   bool WaitForProvenLeader() {
     RunFor(3s);
     EXPECT_NE(group_->FindLeader(), nullptr);
@@ -127,6 +139,50 @@ TEST_F(ProofTest, WitnessWhoseEntryWasOverwrittenProvesNothing) {
   GetFollower(1).Start();
   ASSERT_FALSE(WaitForProvenLeader());
   GetFollower(0).Start();
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_TRUE(std::ranges::all_of(group_->nodes, &TestNode::IsVoter));
+}
+
+TEST_F(ProofTest, CleanStopsProveTheLogDespiteAnOverwrittenEntry) {
+  StartGroup(3);
+  RunFor(1s);
+  ShutDown(GetFollower(0));
+  ShutDown(GetFollower(1));
+  ASSERT_FALSE(Propose(GetLeader(), "x").ok());
+  ShutDown(GetLeader());
+  GetFollower(0).Start();
+  GetFollower(1).Start();
+  ASSERT_FALSE(WaitForProvenLeader());
+  GetLeader().Start();
+  EXPECT_TRUE(WaitForProvenLeader());
+}
+
+// The witness has recorded the undone boot, but has no link to the member with the image.
+TEST_F(ProofTest, ImageOfACleanStopProvesNothing) {
+  StartGroup(3);
+  RunFor(1s);
+  TestNode& restored = GetFollower(0);
+  TestNode& witness = GetLeader();
+  StopCleanly(restored);
+  const StorageImage image = restored.storage.CopyImage();
+  ShutDown(GetFollower(1));
+  restored.Start();
+  ASSERT_TRUE(Propose(witness, "x").ok());
+  witness.Crash();
+  restored.Crash();
+  restored.storage.ClearHostMemory();
+  restored.RestartFrom(image);
+  GetFollower(1).Start();
+  ASSERT_FALSE(WaitForProvenLeader());
+  restored.log->TransferLeadership();
+  ASSERT_TRUE(WaitUntil([&] { return GetFollower(1).IsLeader(); }));
+  group_->is_link_down = [&](const TestNode& from, const TestNode& to) {
+    return &from != &GetFollower(1) && &to != &GetFollower(1);
+  };
+  group_->is_message_dropped = [](TestNode&, TestNode&, const Message& message) {
+    return message.has_relay();
+  };
+  witness.Start();
   EXPECT_FALSE(WaitForProvenLeader());
   EXPECT_TRUE(std::ranges::all_of(group_->nodes, &TestNode::IsVoter));
 }

@@ -98,15 +98,10 @@ Task<bool> InformWitnesses(LeaderContext& context, const StoreMonitor& monitor,
                            ServerSessions& sessions, bool has_removed_server) {
   const GlobalState& state = context.state;
   if (state.stores.empty() || context.log.GetLog().IsStoredOnAllVoters()) co_return true;
-  std::vector<StoreId> candidates;
-  for (const auto& [id, store] : state.stores) {
-    if (IsWitnessStore(state, id)) candidates.push_back(id);
-  }
   const size_t server_count = CountWitnessServers(state) + (has_removed_server ? 1 : 0);
   const StoreId last_store_id = state.last_store_id;
-  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
-  const bool is_confirmed = co_await RequestConfirmation(
-      context, sessions, stores, server_count >= kMinRedundantWitnessCount ? 2 : 1);
+  const bool is_confirmed = co_await RecordEpochOnWitnesses(
+      context, monitor, sessions, server_count >= kMinRedundantWitnessCount ? 2 : 1);
   if (is_confirmed) {
     context.log.AddWitnessStores(last_store_id);
     co_return true;
@@ -137,6 +132,16 @@ Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
 }
 
 }  // namespace
+
+Future<bool> RecordEpochOnWitnesses(LeaderContext& context, const StoreMonitor& monitor,
+                                    ServerSessions& sessions, size_t server_count) {
+  std::vector<StoreId> candidates;
+  for (const auto& [id, store] : context.state.stores) {
+    if (IsWitnessStore(context.state, id)) candidates.push_back(id);
+  }
+  return RequestConfirmation(context, sessions, ChooseStores(monitor, sessions, candidates),
+                             server_count);
+}
 
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
                                      ServerSessions& sessions, BackupWriter& backups,

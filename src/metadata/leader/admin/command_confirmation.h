@@ -15,6 +15,10 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      std::shared_ptr<Channel> client, pb::AdminRequest request,
                                      Task<CallResult> handler);
 
+// Yields whether `server_count` witness servers have durably recorded the present epoch.
+Future<bool> RecordEpochOnWitnesses(LeaderContext& context, const StoreMonitor& monitor,
+                                    ServerSessions& sessions, size_t server_count);
+
 // Succeeds once a metadata recovery would find the present record of the disk `name`.
 Task<Status> ConfirmDiskRecord(LeaderContext& context, const StoreMonitor& monitor,
                                ServerSessions& sessions, BackupWriter& backups,

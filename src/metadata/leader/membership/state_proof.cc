@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "metadata/leader/admin/command_confirmation.h"
 #include "metadata/recovery/surveyed_store.h"
 #include "metadata/rules/command_witnesses.h"
 #include "metadata/rules/store_relation.h"
@@ -33,12 +34,37 @@ std::string ResolveMemberName(const LeaderContext& context, std::string name) {
 
 }  // namespace
 
-StateProof::StateProof(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways)
-    : context_(context), log_(context.log.GetLog()), servers_(servers), gateways_(gateways) {
+bool HasStoresAsBootWitnesses(const GlobalState& state, const paxos::ReplicatedLog& log) {
+  return state.feature_level >= kFeatureLevelV06 && log.ListMembers().size() == 1 &&
+         CountWitnessServers(state) >= kMinRedundantWitnessCount;
+}
+
+StateProof::StateProof(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
+                       GatewaySessions& gateways)
+    : context_(context),
+      log_(context.log.GetLog()),
+      monitor_(monitor),
+      servers_(servers),
+      gateways_(gateways),
+      needs_term_record_(!log_.IsProven() && HasStoresAsBootWitnesses(context.state, log_)) {
   context.is_disk_proven = [this](DiskId id) {
-    return log_.IsProven() || HasOwnerWitness(context_.state.disks.at(id));
+    return log_.IsProven() || (!needs_term_record_ && HasOwnerWitness(context_.state.disks.at(id)));
   };
   tasks_.Spawn(RunChecks());
+  tasks_.Spawn(RecordTerm());
+}
+
+Task<> StateProof::RecordTerm() {
+  if (!needs_term_record_) co_return;
+  // The term enters the state's history with its first command.
+  Status status = absl::UnavailableError("no command is committed");
+  while (needs_term_record_ && !log_.IsProven()) {
+    co_await Sleep(context_.node.loop, kCheckInterval);
+    if (!status.ok()) status = co_await context_.log.Commit(pb::Command());
+    if (!status.ok()) continue;
+    const bool is_recorded = co_await RecordEpochOnWitnesses(context_, monitor_, servers_, 2);
+    needs_term_record_ = !is_recorded;
+  }
 }
 
 Task<> StateProof::RunChecks() {
@@ -129,9 +155,15 @@ std::set<std::string> StateProof::ListRestartedMembers() const {
 
 bool StateProof::HasEnoughWitnesses() const {
   const GlobalState& state = context_.state;
-  if (state.stores.empty() || !context_.log.GetHaltReason().ok()) return false;
+  if (state.stores.empty() || !context_.log.GetHaltReason().ok() || needs_term_record_)
+    return false;
   const size_t missing_count = ListMissingServers().size();
   if (missing_count == 0) return true;
+  if (HasStoresAsBootWitnesses(state, log_)) {
+    const paxos::MemberStatus member = log_.ListMembers().front();
+    return !member.may_be_old_image ||
+           (member.follows_clean_stop && missing_count == 1 && ListContradictingNodes().empty());
+  }
   // Each command is then on a server that has kept running. Writes may be on the missing one alone.
   const auto has_restarted = [&](const auto& entry) {
     return state.unproven_epoch != 0 && entry.second.record.incarnation() >= state.unproven_epoch;

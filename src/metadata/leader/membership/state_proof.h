@@ -11,12 +11,18 @@
 
 namespace petal {
 
+// Whether storage servers record the starts of the metadata server, because it has no peer. An
+// unproven leader then changes nothing until two of them have recorded its term. So all servers but
+// one refute an image of the clean stop before that start.
+bool HasStoresAsBootWitnesses(const GlobalState& state, const paxos::ReplicatedLog& log);
+
 // While the Paxos log is unproven, holds back commands and collects the evidence of other nodes
 // that the global state lacks no change. A node is a witness once it has registered, which compares
 // its history with the state, and has answered in the present proof round. See docs/paxos.md.
 class StateProof {
  public:
-  StateProof(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways);
+  StateProof(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
+             GatewaySessions& gateways);
 
   // Applies and removes the metadata servers that a trust_servers `request` names.
   Status TakeTrustedMembers(pb::AdminRequest& request);
@@ -28,6 +34,7 @@ class StateProof {
 
  private:
   Task<> RunChecks();
+  Task<> RecordTerm();
   void PingSession(const std::shared_ptr<Channel>& channel);
   template <typename Session>
   bool IsWitness(const Session* session) const;
@@ -45,8 +52,11 @@ class StateProof {
 
   LeaderContext& context_;
   paxos::ReplicatedLog& log_;
+  const StoreMonitor& monitor_;
   ServerSessions& servers_;
   GatewaySessions& gateways_;
+  // See HasStoresAsBootWitnesses.
+  bool needs_term_record_;
   // The fields below belong to this round.
   uint64_t round_ = 0;
   // Whether each pinged session has answered.
