@@ -9,7 +9,7 @@ namespace {
 
 bool IsTemporaryGatewayName(std::string_view name) {
   constexpr size_t kIdLength = 8;
-  constexpr std::string_view kPrefixes[] = {"import-", "export-", "rollback-"};
+  constexpr std::string_view kPrefixes[] = {"import-", "export-", "rollback-", "flatten-"};
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
     return name.starts_with(prefix) && name.size() == prefix.size() + kIdLength;
   });
