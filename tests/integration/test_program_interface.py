@@ -10,13 +10,15 @@ DISK_CHANGES = ["disk create new --size 1M", "disk resize vm --size 2G", "snapsh
                 "snapshot create vm@t copy@t", "snapshot diff vm@t --since s",
                 "disk export vm@t {}/increment --since s", "disk resize copy --size 2G",
                 "disk import {}/increment copy --incremental", "snapshot rollback vm@s",
-                "snapshot delete vm@t",
+                "disk clone vm@t clone", "snapshot rename vm@t u", "disk flatten clone",
+                "disk rename clone renamed", "disk limit vm --iops 100", "disk set vm --copies 3",
+                "snapshot delete vm@u",
                 "snapshot delete vm@s", "disk attach vm --gateway gateway-0",
                 "disk detach vm --gateway gateway-0", "disk delete vm"]
 OPERATOR_COMMANDS = ["server drain storage-0", "server remove storage-0",
                      "server drain storage-0 --device data/device-0",
                      "server add-device storage-0 data/device-1",
-                     "server maintenance storage-0 --duration 1h",
+                     "server maintenance storage-0 --duration 1h", "server trust storage-0",
                      "disk recover vm --accept-data-loss", "credential revoke gateway-0",
                      "metadata-server backup {}/backup"]
 

@@ -131,3 +131,17 @@ def test_cuts_are_exact_during_repair(new_cluster):
     cluster.stop_node("storage-1")
     series.verify_cuts(load)
     assert has_pattern(cluster.attach_disk("disk@2"), seed=1, offset=32 * MIB, length=32 * MIB)
+
+
+def test_renamed_snapshot_keeps_its_clones(cluster):
+    cluster.run("disk", "create", "disk", "--size", "1M")
+    for name in ("first", "second"):
+        cluster.run("snapshot", "create", f"disk@{name}")
+    cluster.run("disk", "clone", "disk@first", "clone")
+    cluster.attach_disk("disk@second")
+    assert "already exists" in cluster.get_error("snapshot", "rename", "disk@first", "second")
+    assert "invalid snapshot name" in cluster.get_error("snapshot", "rename", "disk@first", "a@b")
+    assert "detach it" in cluster.get_error("snapshot", "rename", "disk@second", "third")
+    assert "names no snapshot" in cluster.get_error("snapshot", "rename", "clone", "third")
+    cluster.run("snapshot", "rename", "disk@first", "image")
+    assert cluster.run_json("disk", "show", "clone")["parent"] == "disk@image"

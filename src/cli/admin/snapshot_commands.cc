@@ -51,6 +51,17 @@ void AddSnapshotDeletion(AdminCommand command) {
   });
 }
 
+void AddSnapshotRenaming(AdminCommand command) {
+  auto* action = command.GetRequest().mutable_rename_disk();
+  command.AddName("NAME", "DISK@SNAPSHOT", action->mutable_name());
+  command.GetApp().get_option("NAME")->check(CheckSnapshotName);
+  command.AddName("NEW_NAME", "Its new name, without the disk's", action->mutable_new_name());
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{ConvertToJson(*action), fmt::format("Renamed snapshot {} to {}.\n",
+                                                             action->name(), action->new_name())};
+  });
+}
+
 }  // namespace
 
 void AddSnapshotCommands(CommandLine& command_line) {
@@ -66,6 +77,7 @@ void AddSnapshotCommands(CommandLine& command_line) {
     return CommandOutput{ConvertToJson(disk)["snapshots"], FormatSnapshotList(disk)};
   });
 
+  AddSnapshotRenaming({command_line, group, "rename", "Rename a detached snapshot"});
   AddSnapshotDeletion({command_line, group, "delete", "Delete a detached snapshot"});
   AddBackupCommands(command_line, group);
 }

@@ -6,6 +6,7 @@
 
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/restore_commands.h"
 #include "protocol/error_codes.h"
 
 namespace petal {
@@ -179,6 +180,28 @@ Mutation PrepareFlattenStep(const DiskState& disk, const pb::OwnerRequest& reque
   } else if (flatten.next_block() == disk.record.flatten().next_block()) {
     return {};
   }
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareRenameSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::RenameDisk& request) {
+  PETAL_RETURN_IF_ERROR(RequireFeatureLevel(state, kFeatureLevelV06, "`snapshot rename`"));
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, GetDiskName(request.name())));
+  pb::DiskRecord record = disk->record;
+  PETAL_ASSIGN_OR_RETURN(const int index,
+                         GetSnapshotIndex(*disk, request.name().substr(record.name().size() + 1)));
+  PETAL_RETURN_IF_ERROR(ValidateName("snapshot", request.new_name()));
+  if (disk->FindSnapshot(request.new_name()) != nullptr) {
+    return absl::AlreadyExistsError(
+        fmt::format("snapshot \"{}@{}\" already exists", record.name(), request.new_name()));
+  }
+  if (&disk->record.snapshots(index) == FindUndoSnapshot(*disk)) return CheckNoRestore(*disk);
+  pb::SnapshotRecord& snapshot = *record.mutable_snapshots(index);
+  if (!snapshot.attachments().empty()) {
+    return MakeInUseError(fmt::format("snapshot \"{}\" is attached to {}; detach it first",
+                                      request.name(), snapshot.attachments(0)));
+  }
+  snapshot.set_name(request.new_name());
   return ReplaceDisk(std::move(record));
 }
 

@@ -36,4 +36,8 @@ StatusOr<Mutation> PrepareFlattenDisk(const GlobalState& state,
 // For an ADVANCE_FLATTEN or UNLINK_PARENT from the present owner.
 Mutation PrepareFlattenStep(const DiskState& disk, const pb::OwnerRequest& request);
 
+// request.name is "DISK@SNAPSHOT". Its clones keep it as their parent.
+StatusOr<Mutation> PrepareRenameSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::RenameDisk& request);
+
 }  // namespace petal

@@ -167,6 +167,8 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
     case pb::AdminRequest::kPublishDisk:
       return PreparePublishDisk(state, request.publish_disk());
     case pb::AdminRequest::kRenameDisk:
+      if (request.rename_disk().name().find('@') != std::string::npos)
+        return PrepareRenameSnapshot(state, request.rename_disk());
       return PrepareRenameDisk(state, request.rename_disk());
     case pb::AdminRequest::kFlattenDisk:
       return PrepareFlattenDisk(state, request.flatten_disk());
