@@ -22,6 +22,7 @@ each defect.
 - [Bypassing a late server early](early-bypass.md)
 - [Changing devices online, and maintenance](online-device-changes.md)
 - [Changing tens of thousands of segments at once](bulk-changes.md)
+- [The Cinder and Nova drivers](openstack-drivers.md)
 - [Clones: whiteouts, and a flatten that rewrites every layer](clones.md)
 - [Copies that consist of several replicas](joint-copies.md)
 - [Data-block space: a reserve for one server](space-reserve.md)

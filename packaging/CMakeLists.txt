@@ -7,6 +7,9 @@ install(FILES petal.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/co
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME petal.conf)
 install(DIRECTORY config monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/petal
         PATTERN "*-test.yml" EXCLUDE)
+install(DIRECTORY ../integrations/cinder/petal_openstack DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
+install(FILES ../integrations/cinder/nova.patch DESTINATION ${CMAKE_INSTALL_DATADIR}/petal)
 install(DIRECTORY ../docs/ TYPE DOC)
 install(FILES ../CHANGELOG.md debian/copyright TYPE DOC)
 
@@ -33,6 +36,8 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
 # For `disk import --format`.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS qemu-utils)
+# For the OpenStack drivers, which only Cinder and Nova import.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, python3-cinder | python3-nova")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)

@@ -1,0 +1,1 @@
+"""The Cinder and Nova drivers for petal. See docs/openstack.md."""
