@@ -23,6 +23,8 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_limit_disk()) return request.limit_disk().name();
   if (request.has_set_disk()) return request.set_disk().name();
   if (request.has_publish_disk()) return request.publish_disk().name();
+  if (const std::string& name = request.rename_disk().name(); GetDiskName(name) != name)
+    return GetDiskName(name);
   if (request.has_rename_disk()) return request.rename_disk().new_name();
   if (request.has_flatten_disk()) return request.flatten_disk().name();
   if (request.has_delete_disk()) return request.delete_disk().name();
