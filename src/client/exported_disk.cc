@@ -83,6 +83,7 @@ bool ExportedDisk::Update(DiskId id, const pb::DiskView::Export& description) {
     return false;
   }
   size_ = description.size_bytes();
+  attachment_ = description.attachment();
   return true;
 }
 

@@ -62,7 +62,7 @@ class ExportedDisk final : public Disk {
   const DiskId id_;
   const std::string name_;
   const Layer snapshot_layer_;
-  const pb::Attachment attachment_;
+  pb::Attachment attachment_;
   uint64_t size_;
   DiskRequestId last_request_id_ = 0;
 };

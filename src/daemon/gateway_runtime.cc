@@ -44,7 +44,8 @@ Status CreateSubstituteDirectory(const std::filesystem::path& directory, mode_t 
   if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
       (attributes.st_mode & ACCESSPERMS & ~mode) != 0) {
     return absl::PermissionDeniedError(fmt::format(
-        "the path of a unix socket is too long, and {} is not a private directory; set nbd_address",
+        "the path of a unix socket is too long or closed to other users, and {} is not a private "
+        "directory; set nbd_address",
         directory.string()));
   }
   if (chmod(directory.c_str(), mode) != 0) return MakeFileError("change the mode of", directory);
@@ -61,6 +62,20 @@ StatusOr<std::filesystem::path> ShortenPath(const std::filesystem::path& long_pa
   PETAL_RETURN_IF_ERROR(CreateSubstituteDirectory(directory, S_IRWXU));
   return directory / fmt::format("{:016x}{}", XXH3_64bits(path.data(), path.size()),
                                  long_path.extension().string());
+}
+
+// Returns whether a directory above `path` can be traversed only by its owner.
+bool HasPrivateAncestor(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path ancestor;
+  for (const auto& component : std::filesystem::weakly_canonical(path, error).parent_path()) {
+    ancestor /= component;
+    struct stat attributes {};
+    // CreateDirectories makes a missing directory private.
+    if (stat(ancestor.c_str(), &attributes) != 0 || (attributes.st_mode & (S_IXGRP | S_IXOTH)) == 0)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -112,7 +127,7 @@ StatusOr<std::filesystem::path> ChooseSocketDirectory(
 }
 
 StatusOr<std::filesystem::path> ChooseLinkDirectory(const std::filesystem::path& socket_directory) {
-  if (socket_directory.parent_path() != GetPrivateDirectory()) return std::filesystem::path();
+  if (!HasPrivateAncestor(socket_directory)) return std::filesystem::path();
   // Earlier releases refuse the private directory if other users can traverse it.
   std::filesystem::path directory = GetPrivateDirectory() + ".links";
   PETAL_RETURN_IF_ERROR(CreateSubstituteDirectory(directory, S_IRWXU | S_IXGRP | S_IXOTH));

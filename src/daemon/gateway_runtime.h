@@ -34,8 +34,8 @@ StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& ru
 StatusOr<std::filesystem::path> ChooseSocketDirectory(
     const std::filesystem::path& runtime_directory, const std::string& nbd_address);
 
-// Returns a directory that other users can traverse, if `socket_directory` has been shortened into
-// the private one. Otherwise returns an empty path.
+// Returns a directory that other users can traverse, if `socket_directory` is below a private one,
+// as in a local cluster. Otherwise returns an empty path.
 StatusOr<std::filesystem::path> ChooseLinkDirectory(const std::filesystem::path& socket_directory);
 
 // Returns a cache that is kept in `directory`. An error of its file only leaves it empty or old.

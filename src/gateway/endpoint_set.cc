@@ -76,6 +76,18 @@ void EndpointSet::Update(Client& client) {
   AddEndpoints(client);
   OpenSockets();
   vhost_user_server_.ReportSizes();
+  CloseResizedConnections(client);
+}
+
+void EndpointSet::CloseResizedConnections(const Client& client) {
+  for (const auto& [name, endpoint] : endpoints_) {
+    const uint64_t size = client.GetAttachment(name).reconnect_size_bytes();
+    if (size <= endpoint->attachment.reconnect_size_bytes() || UsesVhostUser(endpoint->attachment))
+      continue;
+    endpoint->attachment.set_reconnect_size_bytes(size);
+    spdlog::info("closing the NBD connections to disk {}: it has grown to {} bytes", name, size);
+    nbd_server_.CloseConnections(name);
+  }
 }
 
 void EndpointSet::AddEndpoints(Client& client) {

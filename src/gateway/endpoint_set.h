@@ -62,6 +62,8 @@ class EndpointSet {
   struct Endpoint;
 
   void AddEndpoints(Client& client);
+  // Carries out `disk resize --reconnect`. NBD tells a client the size only in its negotiation.
+  void CloseResizedConnections(const Client& client);
   bool HasOwnSocket(const pb::Attachment& attachment) const;
   // Retries periodically while a socket fails.
   void OpenSockets();

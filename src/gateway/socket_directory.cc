@@ -6,6 +6,7 @@
 #include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <vector>
@@ -78,7 +79,10 @@ Status SocketDirectory::Open() {
       std::filesystem::directory_iterator(path_, error), {});
   if (error) return MakeFileError("list", path_);
   for (const std::filesystem::directory_entry& entry : entries) {
-    if (!entry.is_socket(error) || !IsAttachmentId(entry.path().filename())) continue;
+    if (!IsAttachmentId(entry.path().filename())) continue;
+    // A reboot can empty `link_directory_`.
+    if (entry.is_symlink(error) && !entry.exists(error)) unlink(entry.path().c_str());
+    if (!entry.is_socket(error)) continue;
     FileDescriptor& socket = inherited_sockets_[entry];
     if ((entry.status(error).permissions() & kVhostUserMark) == kVhostUserMark) continue;
     PETAL_ASSIGN_OR_RETURN(socket, CreateSocketFile(entry, ReadAclUid(entry)));
@@ -120,7 +124,11 @@ std::filesystem::path SocketDirectory::GetSocketPath(const pb::Attachment& attac
 StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem::path& path,
                                                            uint32_t uid,
                                                            bool uses_vhost_user) const {
-  const std::filesystem::path temporary_path = path_ / kTemporaryName;
+  const bool has_link = uid != 0 && !link_directory_.empty();
+  const std::filesystem::path socket_path = has_link ? link_directory_ / path.filename() : path;
+  const std::filesystem::path temporary_path =
+      has_link ? link_directory_ / fmt::format("{}-{}", kTemporaryName, getpid())
+               : path_ / kTemporaryName;
   PETAL_ASSIGN_OR_RETURN(FileDescriptor socket,
                          OpenListeningSocket("unix:" + temporary_path.string()));
   if (uid != 0) {
@@ -129,11 +137,11 @@ StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem
     PETAL_RETURN_IF_ERROR(ChangeMode(temporary_path, S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP));
   }
   if (uses_vhost_user) PETAL_RETURN_IF_ERROR(MarkAsVhostUser(temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
-  if (uid != 0 && !link_directory_.empty()) {
-    const std::filesystem::path link_path = link_directory_ / path.filename();
-    unlink(link_path.c_str());
-    if (link(path.c_str(), link_path.c_str()) != 0) return MakeFileError("create", link_path);
+  if (rename(temporary_path.c_str(), socket_path.c_str()) != 0)
+    return MakeFileError("create", socket_path);
+  if (has_link) {
+    unlink(path.c_str());
+    if (symlink(socket_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
   }
   return socket;
 }

@@ -20,7 +20,8 @@ class SocketDirectory {
   static constexpr size_t kSuffixLength = 17;
 
   // With `has_group_access`, the process's group may open the sockets of attachments without a uid.
-  // Unless `link_directory` is empty, users reach the other sockets through hard links in it.
+  // Unless `link_directory` is empty, the other sockets are in it, and `path` has symbolic links to
+  // them. Several gateways can share it.
   SocketDirectory(std::filesystem::path path, bool has_group_access,
                   std::filesystem::path link_directory = {})
       : path_(std::move(path)),

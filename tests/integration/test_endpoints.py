@@ -27,6 +27,13 @@ OTHER_VM_UID = 61001
 SOCKET_PARENT_DIRECTORY = "/tmp"
 
 
+@pytest.fixture
+def short_directory():
+    """A private directory on another file system than /tmp."""
+    with tempfile.TemporaryDirectory(prefix="petal-", dir="/dev/shm") as name:
+        yield name
+
+
 def configure_gateway(cluster, text):
     config = cluster.directory / "gateway-0/node.toml"
     config.write_text(text + config.read_text())
@@ -144,19 +151,25 @@ def test_file_permissions_separate_the_users_of_vms(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="runs clients as other users")
-def test_user_reaches_a_socket_whose_path_is_shortened(cluster):
+@pytest.mark.parametrize("is_shortened", [False, True])
+def test_user_reaches_a_socket_below_a_private_directory(short_directory, cluster, is_shortened):
     def can_open(uid):
         return run_process("qemu-img", "info", uri, user=uid, cwd="/").returncode == 0
 
     config = cluster.directory / "gateway-0/node.toml"
     config.write_text(f'name = "gateway-0"\nmetrics_address = "off"\n'
-                      f'runtime_directory = "{"d" * 100}"\n')
+                      f'runtime_directory = "{"d" * 100 if is_shortened else short_directory}"\n')
     cluster.manage("start-node", "gateway-0")
     cluster.run("disk", "create", "disk", "--size", "64M")
     uri = cluster.attach_disk("disk", f"--uid={VM_UID}")
     for _ in range(2):
         assert can_open(VM_UID) and not can_open(OTHER_VM_UID)
         cluster.manage("start-node", "gateway-0")
+    # A reboot empties /tmp.
+    cluster.stop_node("gateway-0")
+    get_socket_path(uri).unlink()
+    cluster.manage("start-node", "gateway-0")
+    assert cluster.attach_disk("disk") == uri and can_open(VM_UID)
     cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
     wait_until(lambda: not get_socket_path(uri).exists(), "the socket is removed")
 

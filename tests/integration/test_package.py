@@ -13,6 +13,7 @@ import pytest
 
 from local_cluster import (PETAL_BINARY, REPOSITORY, LocalCluster, reserve_ports, run_checked,
                            run_petal, run_process)
+from test_libvirt import run_lifecycle
 from verified_load import VerifiedLoad
 
 BUILD_DIRECTORY = PETAL_BINARY.parent
@@ -44,17 +45,21 @@ class InstalledCluster(LocalCluster):
     def manage(self, command, *arguments):
         return self.run("cluster", command, "--dir", self.directory, *arguments)
 
+    def hand_over_gateway(self, node="gateway-0"):
+        self.manage("start-node", node)
+        self.wait_for_log(node, f"handed over to process {self.get_pid(node)} ")
+
     def run(self, *arguments):
         return run_checked(self.program, "--config", self.config_path, "--timeout", 120, *arguments,
                            **self.user_options)
 
 
 def run_main_job(program, directory):
-    """Serves verified reads and writes while a storage server dies and returns."""
+    """Serves verified I/O while a storage server dies and returns, and then a VM of libvirt."""
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = InstalledCluster(program, directory / "cluster", base_port)
         stack.callback(cluster.shut_down)
-        cluster.create()
+        cluster.create("--gateways", 2)
         process = Path(f"/proc/{cluster.get_pid('storage-0')}")
         assert process.stat().st_uid != 0
         with VerifiedLoad([cluster.create_attached_disk("disk", "200G")]) as load:
@@ -63,6 +68,7 @@ def run_main_job(program, directory):
             load.wait_for_progress()
             cluster.manage("start-node", "storage-0")
             cluster.wait_until_healthy()
+        run_lifecycle(cluster, uses_backports=True, protocol="nbd", xml_format="libvirt-disk")
 
 
 def verify_units(prefix, expected_prefix):

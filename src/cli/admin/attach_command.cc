@@ -15,6 +15,7 @@ struct OutputOptions {
   std::string format;
   // libvirt's default.
   std::string tls_directory = "/etc/pki/qemu";
+  std::string target_device = "vda";
 };
 
 std::map<std::string, std::string (*)(const VmDisk&)> GetFormatters() {
@@ -29,7 +30,7 @@ Status AttachDisk(const GlobalOptions& global, const pb::AdminRequest& request,
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
   Json document = {{"uri", response.uri()}};
   std::string text = response.uri();
-  VmDisk disk{attach.name(), response.endpoint(), {}, options.tls_directory};
+  VmDisk disk{attach.name(), response.endpoint(), {}, options.tls_directory, options.target_device};
   if (disk.UsesVhostUser() || !options.format.empty()) {
     PETAL_ASSIGN_OR_RETURN(disk.address, ParseAddress(disk.endpoint.address()));
   }
@@ -71,6 +72,10 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& group) {
   app.add_option("--tls-directory", options->tls_directory,
                  "For --format: the nbd-client credential on the VM's host")
       ->type_name("PATH")
+      ->capture_default_str();
+  app.add_option("--target-device", options->target_device,
+                 "For --format: the <target dev> of a libvirt <disk>")
+      ->type_name("NAME")
       ->capture_default_str();
   command.SetAction([&request = command.GetRequest(), options](const GlobalOptions& global) {
     return AttachDisk(global, request, *options);

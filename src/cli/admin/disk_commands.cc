@@ -53,6 +53,9 @@ void AddResizeCommand(CommandLine& command_line, CLI::App& group) {
   command.AddName("NAME", "The disk", action->mutable_name());
   command.AddSize("The new size, such as 400G",
                   [action](uint64_t size) { action->set_size_bytes(size); });
+  command.GetApp().add_flag_callback(
+      "--reconnect", [action] { action->set_reconnect(true); },
+      "Close the disk's NBD connections, so that QEMU reconnects and reads the new size");
   command.SetFormatter([action](const pb::AdminResponse&) {
     return CommandOutput{
         ConvertToJson(*action),

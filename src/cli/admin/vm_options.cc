@@ -20,6 +20,7 @@ constexpr int kReconnectDelaySeconds = 600;
 constexpr int kVhostUserReconnectSeconds = 1;
 constexpr int kOpenTimeoutSeconds = 60;
 constexpr size_t kMaxNodeNameLength = 31;
+constexpr size_t kVirtioSerialLength = 20;
 
 struct QemuOption {
   std::string flag;
@@ -28,6 +29,11 @@ struct QemuOption {
 };
 
 bool IsSnapshot(const VmDisk& disk) { return disk.name.find('@') != std::string::npos; }
+
+// The gateway gives a vhost-user device the same serial number, but libvirt rejects '@'.
+std::string GetSerialNumber(const VmDisk& disk) {
+  return absl::StrReplaceAll(disk.name.substr(0, kVirtioSerialLength), {{"@", "+"}});
+}
 
 // Returns a QEMU identifier that differs between the disks of one VM.
 std::string GetNodeName(const VmDisk& disk) {
@@ -76,6 +82,7 @@ std::vector<QemuOption> ListQemuOptions(const VmDisk& disk) {
   options.push_back({"-device",
                      {{"driver", "virtio-blk-pci"},
                       {"drive", node_name},
+                      {"serial", GetSerialNumber(disk)},
                       {"physical_block_size", kBlockSize},
                       {"werror", "stop"},
                       {"rerror", "stop"}}});
@@ -137,9 +144,10 @@ std::string FormatLibvirtDisk(const VmDisk& disk) {
   <source type='unix' path='{}'>
     <reconnect enabled='yes' timeout='{}'/>
   </source>
-  <target dev='vda' bus='virtio'/>
+  <target dev='{}' bus='virtio'/>
 </disk>)",
-                       EscapeXml(disk.address.unix_path), kVhostUserReconnectSeconds);
+                       EscapeXml(disk.address.unix_path), kVhostUserReconnectSeconds,
+                       EscapeXml(disk.target_device));
   }
   const std::string host =
       disk.address.IsUnix()
@@ -154,10 +162,12 @@ std::string FormatLibvirtDisk(const VmDisk& disk) {
     <reconnect delay='{}'/>
   </source>
   <blockio physical_block_size='{}'/>
-  <target dev='vda' bus='virtio'/>{}
+  <target dev='{}' bus='virtio'/>
+  <serial>{}</serial>{}
 </disk>)",
       EscapeXml(disk.endpoint.export_name()), disk.endpoint.uses_tls() ? " tls='yes'" : "", host,
-      kReconnectDelaySeconds, kBlockSize, IsSnapshot(disk) ? "\n  <readonly/>" : "");
+      kReconnectDelaySeconds, kBlockSize, EscapeXml(disk.target_device), GetSerialNumber(disk),
+      IsSnapshot(disk) ? "\n  <readonly/>" : "");
 }
 
 }  // namespace petal

@@ -20,6 +20,8 @@ struct VmDisk {
   Address address;
   // Holds the nbd-client credential on the VM's host, if `endpoint.uses_tls`.
   std::string tls_directory;
+  // libvirt's name for the disk, which is unique in a domain.
+  std::string target_device;
 };
 
 // Returns one line of QEMU options. Only an argument that needs it is quoted for the shell.

@@ -174,6 +174,12 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
   }
   pb::DiskRecord record = disk->record;
   record.set_size_bytes(request.size_bytes());
+  if (request.reconnect()) {
+    PETAL_RETURN_IF_ERROR(
+        RequireFeatureLevel(state, kFeatureLevelV06, "`disk resize --reconnect`"));
+    for (pb::AttachmentRecord& entry : *record.mutable_attachment_records())
+      entry.mutable_attachment()->set_reconnect_size_bytes(request.size_bytes());
+  }
   return ReplaceDisk(std::move(record));
 }
 
