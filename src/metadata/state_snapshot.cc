@@ -66,12 +66,14 @@ std::string SaveDisks(const GlobalState& state, const DiskRange& range) {
   pb::Snapshot::Disk& saved = *part.add_disks();
   for (const auto& [id, disk] : range) {
     const PlacementDisk& placed = state.placement.disks.at(id);
-    *saved.mutable_record() = disk.record;
+    // The message only borrows the record, whose copy would take longer than all else.
+    saved.unsafe_arena_set_allocated_record(const_cast<pb::DiskRecord*>(&disk.record));
     saved.set_ring_template(placed.ring_template);
     saved.mutable_slots()->Assign(placed.slots.begin(), placed.slots.end());
     saved.clear_segment_values();
     for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
     part.AppendToString(&bytes);
+    saved.unsafe_arena_release_record();
   }
   return bytes;
 }

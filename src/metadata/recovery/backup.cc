@@ -13,10 +13,11 @@ uint64_t ComputeChecksum(const pb::Backup& backup) {
 
 }  // namespace
 
-std::string EncodeBackup(const GlobalState& state, const std::string& cluster_id) {
+std::string EncodeBackup(const GlobalState& state, const std::string& cluster_id,
+                         ThreadPool& workers) {
   pb::Backup backup;
   backup.set_cluster_id(cluster_id);
-  backup.set_state(SaveState(state));
+  backup.set_state(SaveState(state, workers));
   backup.set_checksum(ComputeChecksum(backup));
   return backup.SerializeAsString();
 }

@@ -172,7 +172,7 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
     response.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
                                             state.revoked_serials.end());
   } else if (request.has_get_backup()) {
-    response.set_backup(EncodeBackup(state, context_.node.cluster.cluster_id));
+    response.set_backup(EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers));
   } else if (request.has_list_events()) {
     response.mutable_events()->Add(state.events.begin(), state.events.end());
   } else {

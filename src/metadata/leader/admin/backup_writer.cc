@@ -72,7 +72,8 @@ Task<> BackupWriter::RunBackups() {
     if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&
         !lacks_copies)
       continue;
-    const std::string backup = EncodeBackup(state, context_.node.cluster.cluster_id);
+    const std::string backup =
+        EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers);
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
     const Epoch epoch = state.epoch;
     copy_count = co_await WriteCopies(backup, epoch);
