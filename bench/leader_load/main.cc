@@ -25,6 +25,8 @@ namespace petal::leader_load {
 namespace {
 
 constexpr uint32_t kMetadataServerCount = 5;
+// One failover is short enough to miss or to meet the periodic work of the leader.
+constexpr int kServerFaultCount = 3;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kSteadyTime = 10s;
@@ -68,7 +70,7 @@ class Experiment {
     PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("set-up", SetUp()));
     if (options_.faults.contains("none"))
       PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("steady", Wait(kSteadyTime)));
-    if (options_.faults.contains("server")) {
+    for (int count = 0; count < kServerFaultCount && options_.faults.contains("server"); ++count) {
       PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a server", KillServers(1)));
       PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(1)));
     }
