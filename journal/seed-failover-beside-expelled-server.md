@@ -1,4 +1,4 @@
-# A failover beside an expelled server exceeds its bound (open)
+# A failover beside an expelled server exceeds its bound (open during an upgrade)
 
 **Found by** simulator seed 45047005 of 0.5.0, with 454 ms against 450 ms. A seed's schedule changes with the code, so scenarios have replaced it.
 
@@ -16,9 +16,13 @@
   the probe needs a second round, which adds about 170 ms.
 - At level 2, it also probes the expelled server through the owner, because a gateway of 0.5.0 does not hold writes itself. That adds 500 ms.
 
-**Why it is open.** Both waits prevent writes with one copy. The leader now asks a peer as soon as one registers, which lowered the last column to 388 to 458 ms.
+**First attempt.** Both waits prevent writes with one copy. The leader now asks a peer as soon as one registers, which lowered the last column to 388 to 458 ms.
 The rest is about 250 ms of election, the registration, and the peer's probe of 150 ms. The bounds are unchanged.
 
-The wait at level 2 needs no failure of the leader at the same time. A leader that was elected during the outage has no gateway's report, and so counts the expelled server as isolated.
+**Fix at level 3.** A new leader does not wait for an expelled store whose outage its predecessor recorded. The owner pings that server,
+and holds its writes if it answers.
 
-**Tests.** `last_server_failover_test.cc` has three expected failures, and checks the bounds on the fast network.
+**Why it is open at level 2.** A gateway of 0.5.0 holds no writes, so only the leader's wait prevents one copy.
+That wait needs no failure of the leader at the same time. A leader that was elected during the outage has no gateway's report, and so counts the expelled server as isolated.
+
+**Tests.** `last_server_failover_test.cc` has two expected failures, and checks the bounds at level 3.

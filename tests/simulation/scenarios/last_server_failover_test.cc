@@ -65,15 +65,13 @@ TEST_F(LastServerFailoverTest, SilentFailureMeetsTheBound) {
   EXPECT_LT(MeasureMaxLatencyMs(&SimulatedNode::PowerOff), kSilenceBoundMs);
 }
 
-// For the expected failures, see journal/seed-failover-beside-expelled-server.md.
-TEST_F(LastServerFailoverTest, KnownBugFailoverExceedsItsBoundOnASlowNetwork) {
+TEST_F(LastServerFailoverTest, KillMeetsTheBoundOnASlowNetwork) {
   // The longest round trip that a seed can draw is 5 ms.
   network_.GetOptions().min_latency = 2500us - network_.GetOptions().max_jitter;
-  const double latency_ms = MeasureMaxLatencyMs(&SimulatedNode::Kill);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, kKillBoundMs), "latency_ms");
-  EXPECT_LT(latency_ms, 1200);
+  EXPECT_LT(MeasureMaxLatencyMs(&SimulatedNode::Kill), kKillBoundMs);
 }
 
+// For the expected failures, see journal/seed-failover-beside-expelled-server.md.
 TEST_F(LastServerFailoverAtLevel2Test, KnownBugFailoverExceedsItsBoundDuringAnUpgrade) {
   const double latency_ms = MeasureMaxLatencyMs(&SimulatedNode::PowerOff);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, kSilenceBoundMs), "latency_ms");

@@ -208,6 +208,11 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
 bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
   const auto may_be_up = [&](const auto& entry) {
     const StoreExclusions& exclusions = parts_.monitor.GetExclusions(entry.first);
+    // The owner holds its writes if such a store answers it.
+    if (context_.state.feature_level >= kFeatureLevelV06 && entry.second.record.is_expelled() &&
+        exclusions.earlier_outage_time != Duration::zero()) {
+      return false;
+    }
     return !exclusions.is_known && (exclusions.earlier_outage_time == Duration::zero() ||
                                     context_.GetTime() - exclusions.change_time < kReturnTimeout);
   };
