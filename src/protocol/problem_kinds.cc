@@ -30,8 +30,8 @@ constexpr ProblemDefinition kDefinitions[] = {
      "`petal server trust {node}`."},
     {kWitnessMissing, "witness_missing", kCritical, kLeader,
      "Disk {disk} waits, because {node} has restarted and may hold an old image: {detail}",
-     "Start the nodes that are named. If none returns, and {node} was not restored from an image "
-     "or a copy, run `petal server trust {node}`."},
+     "If other nodes are named, start them. If none is or none returns, run "
+     "`petal server trust {node}`, unless {node} was restored from an image or a copy."},
     {kDiskUnavailable, "disk_unavailable", kCritical, kLeader,
      "Disk {disk} has no usable copy of {detail}, and its requests wait",
      "Start any server that is named, or that once held the disk. If none is left, run "
