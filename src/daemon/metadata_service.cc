@@ -121,7 +121,8 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
                                                  const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
-  const auto starter = [cluster, config, path](UringLoop& loop, Network& network) {
+  const auto starter = [cluster, config, path](UringLoop& loop, TlsNetwork& network) {
+    network.AddHandshakeWorkers(GetMetadataWorkerCount());
     return StartMetadataService(loop, network, cluster, config, path);
   };
   return DaemonServices{{starter}, config.metrics_address};
@@ -134,7 +135,6 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);
-  network.AddHandshakeWorkers(GetMetadataWorkerCount());
   PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config, path));
   return loop->RunTask(
       RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));
