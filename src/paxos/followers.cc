@@ -73,9 +73,10 @@ const Followers::Follower* Followers::FindReachable(const std::string& address) 
 }
 
 bool Followers::HasQuorum() const {
-  const size_t count = std::ranges::count_if(followers_, [this](const auto& item) {
-    return context_.FindVoter(item.first) != nullptr &&
-           item.second.ticks_since_vote <= context_.GetTimeoutTicks();
+  // All followers take their snapshots at the same slot. Only progress needs a leader to step down.
+  const uint64_t max_ticks = context_.GetTimeoutTicks() + 4 * context_.GetBusyLeaderTicks();
+  const size_t count = std::ranges::count_if(followers_, [&](const auto& item) {
+    return context_.FindVoter(item.first) != nullptr && item.second.ticks_since_vote <= max_ticks;
   });
   return count + 1 >= context_.GetQuorumSize();
 }

@@ -1,3 +1,5 @@
+#include <array>
+
 #include "unit/paxos/scenario.h"
 
 namespace petal::paxos {
@@ -45,6 +47,18 @@ TEST_F(ElectionTest, WaitsLongerOnlyForASilentLeaderWithALargeState) {
   RunFor(2s);
   GetLeader().Crash(CrashKind::kKill);
   EXPECT_LT(MeasureTimeUntil(has_leader), 300ms);
+}
+
+TEST_F(ElectionTest, LeaderWithALargeStateOutlastsTheSnapshotsOfItsFollowers) {
+  StartGroup(3);
+  for (int count = 0; count < 66; ++count) {
+    ASSERT_TRUE(Propose(GetLeader(), std::to_string(count) + std::string(512 * kKiB, 'x')).ok());
+  }
+  RunFor(1s);
+  TestNode& leader = GetLeader();
+  const std::array followers = {&GetFollower(0), &GetFollower(1)};
+  for (TestNode* follower : followers) follower->Crash(CrashKind::kPowerLoss);
+  EXPECT_GT(MeasureTimeUntil([&] { return !leader.IsLeader(); }), 1500ms);
 }
 
 TEST_F(ElectionTest, ReplacesAnExitedLeaderEarly) {
