@@ -5,10 +5,8 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from fleet import control, figures, layout, monitor, processes, repair
+from fleet import control, layout, processes, report, runner, scenarios
 from harness.errors import exit_on_error
-
-_RATE_HELP = "over all hosts; several, separated by commas, are equal steps of the duration"
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -18,9 +16,11 @@ def create_parser() -> argparse.ArgumentParser:
                         help="configuration files and credentials")
     parser.add_argument("--run-directory", type=Path, default=Path("fleet-run"),
                         help="pid files, logs and reports")
+    parser.add_argument("--output-directory", type=Path, default=Path("fleet-output"),
+                        help="the small files that `report` needs")
     parser.add_argument("--host", default="127.0.0.1", help="this host's IP in the hosts file")
     parser.add_argument("--start-at", type=float, default=time.time(),
-                        help="the Unix time that steps and phases count from; default: now")
+                        help="a Unix time, the same on all hosts; default: now")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
     def add_command(name: str,
@@ -42,47 +42,37 @@ def create_parser() -> argparse.ArgumentParser:
     command = add_command("run", processes.run_steps)
     command.add_argument("steps", type=processes.parse_step, nargs="+",
                          metavar="SECONDS:ACTION:SELECTORS",
-                         help=f"ACTION is start, {', '.join(processes.SIGNALS)}; SELECTORS are "
-                         "nodes, groups, racks or `leader`, separated by commas")
+                         help=f"ACTION is {', '.join(processes.ACTIONS)}; SELECTORS are "
+                         "nodes, groups, racks, `leader` or `all`, separated by commas")
 
-    command = add_command("load", processes.start_load)
-    command.add_argument("--rate", required=True, help=_RATE_HELP)
-    for total in ("--disks", "--clients"):
-        command.add_argument(total, type=int, required=True, help="over all hosts")
-    command.add_argument("--bench-arguments", default="", help="further `petal bench` options")
-
-    command = add_command("echo", control.run_echo)
+    command = add_command("control", control.run_control)
+    command.add_argument("rates", type=int, nargs="+", help="requests a second over all hosts")
     command.add_argument("--tcp-echo", default="tcp_echo", help="the binary")
-    command.add_argument("--rate", required=True, help=_RATE_HELP)
     command.add_argument("--connections", type=int, required=True, help="over all hosts")
-    command.add_argument("--seconds", type=int, required=True)
+    command.add_argument("--step-seconds", type=int, default=5, help="for each rate")
 
-    command = add_command("monitor", monitor.record_host)
-    command.add_argument("output", type=Path, help="a file of JSON lines, one per second")
-    command.add_argument("--seconds", type=int, required=True)
+    command = add_command("measure", runner.measure_scenarios)
+    command.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
+    command.add_argument("--rate", type=int, default=600_000,
+                         help="requests a second over all hosts")
+    command.add_argument("--disks", type=int, default=3000, help="over all hosts")
+    command.add_argument("--bench-arguments", default="", help="further `petal bench` options")
+    command.add_argument("--setup-seconds", type=int, default=120,
+                         help="to start the nodes, and to create and fill the disks")
+    command.add_argument("--time-scale", type=float, default=1,
+                         help="multiplies the scenarios' times")
+    command.add_argument("--external-faults", action="store_true",
+                         help="leave out the steps that `schedule` marks as machine faults")
 
-    command = add_command("hosts", monitor.print_hosts)
-    command.add_argument("records", type=Path, nargs="+", help="outputs of `monitor`")
-    command.add_argument("--phase", type=figures.parse_phase, action="append", required=True,
-                         metavar="NAME:START_SECONDS:END_SECONDS")
-
-    command = add_command("copies", repair.print_copies)
-    command.add_argument("--seconds", type=int, required=True)
+    command = add_command("schedule", scenarios.print_schedule)
+    command.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
 
     command = add_command("usage", processes.print_usage)
     command.add_argument("--seconds", type=float, default=5)
 
-    command = add_command("summarize", figures.summarize_reports)
-    command.add_argument("reports", type=Path, nargs="+")
-    command.add_argument("--phase", type=figures.parse_phase, action="append", required=True,
-                         metavar="NAME:START_SECONDS:END_SECONDS")
-    command.add_argument("--output-directory", type=Path, required=True)
-
-    command = add_command("report", figures.print_figures)
-    command.add_argument("summaries", type=Path, nargs="+")
+    command = add_command("report", report.print_report)
     command.add_argument("--plot", type=Path, help="a PNG file to write")
     command.add_argument("--title", default="")
-    command.add_argument("--mark", action="append", default=[], help="a phase to mark in the plot")
     return parser
 
 

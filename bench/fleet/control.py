@@ -4,39 +4,45 @@ import argparse
 import resource
 import subprocess
 
+from fleet.figures import Phase, write_summary
 from fleet.processes import Host, divide_rates
 from harness.host import sleep_until
 
-_PORT_OFFSET = 500
-_CONNECT_SECONDS = 3
-# The client's warm-up, and some time for its last replies.
-_EXTRA_SECONDS = 3 + 3
+# That of bench/tcp_echo.cc.
+_WARMUP_SECONDS = 3
 
 
-def run_echo(options: argparse.Namespace) -> None:
-    """Runs a server for each storage node, and a client for each load node, from --start-at."""
+def run_control(options: argparse.Namespace) -> None:
+    """Runs a bare TCP server for each storage node, and a client for each load node."""
     host = Host(options)
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    addresses = {node: f"{node.host}:{node.port + _PORT_OFFSET}"
-                 for node in host.all_nodes if node.group == "storage"}
-    generators = [node for node in host.all_nodes if node.group == "load"]
-    processes = [subprocess.Popen([options.tcp_echo, f"--listen={addresses[node]}"])
-                 for node in host.nodes if node in addresses]
-    server_count = len(processes)
+    addresses = {node: node.get_echo_address() for node in host.list_group("storage")}
+    generators = host.list_group("load")
+    step_s = options.step_seconds
+    phases = [Phase(f"control at {rate:,}", index * step_s, (index + 1) * step_s)
+              for index, rate in enumerate(options.rates)]
+    # The servers listen for one step before the clients connect, and one after the last request.
+    connect_time = round(options.start_at) + step_s
+    start_time = connect_time + _WARMUP_SECONDS
+    servers = [subprocess.Popen([options.tcp_echo, f"--listen={addresses[node]}"])
+               for node in host.nodes if node in addresses]
+    clients = {}
     try:
-        sleep_until(options.start_at - _CONNECT_SECONDS)
+        sleep_until(connect_time - step_s / 2)
         for node in set(generators) & set(host.nodes):
             with host.get_path(node, "echo").open("w") as report:
-                processes.append(subprocess.Popen([
+                clients[node] = subprocess.Popen([
                     options.tcp_echo, f"--servers={','.join(addresses.values())}",
                     f"--connections={options.connections // len(generators)}",
-                    f"--rate={divide_rates(options.rate, len(generators))}",
-                    f"--start-at={options.start_at:.0f}", f"--duration={options.seconds}",
-                    f"--seed={generators.index(node) + 1}"], stdout=report))
-        sleep_until(options.start_at + options.seconds + _EXTRA_SECONDS)
-        for client in processes[server_count:]:
+                    f"--rate={divide_rates(options.rates, len(generators))}",
+                    f"--start-at={connect_time}", f"--duration={phases[-1].end_s}",
+                    f"--seed={generators.index(node) + 1}"], stdout=report)
+        sleep_until(start_time + phases[-1].end_s + step_s)
+        for node, client in clients.items():
             client.wait()
+            write_summary(host.get_path(node, "echo"), options.output_directory, start_time, phases,
+                          len(generators))
     finally:
-        for process in processes:
+        for process in [*servers, *clients.values()]:
             process.kill()

@@ -1,16 +1,13 @@
 """Reduces each host's reports to a small summary, and merges the summaries into figures."""
 
-import argparse
 import json
+import lzma
 import statistics
-from collections import defaultdict
-from typing import Any, NamedTuple
+from pathlib import Path
+from typing import Any, NamedTuple, Sequence
 
 from harness.errors import BenchmarkError
-from harness.reports import Histogram, Report, merge_timelines
-
-# The (start, end) Unix times of each part of a phase.
-Ranges = list[tuple[float, float]]
+from harness.reports import Histogram, Report
 
 
 class Phase(NamedTuple):
@@ -18,86 +15,82 @@ class Phase(NamedTuple):
     start_s: float
     end_s: float
 
-
-def parse_phase(text: str) -> Phase:
-    name, start_s, end_s = text.split(":")
-    return Phase(name, float(start_s), float(end_s))
+    def contains_time(self, time_s: float) -> bool:
+        return self.start_s <= time_s < self.end_s
 
 
-def get_phase_ranges(options: argparse.Namespace) -> dict[str, Ranges]:
-    """Several --phase options with one name make one phase."""
-    ranges: dict[str, Ranges] = defaultdict(list)
-    for phase in options.phase:
-        ranges[phase.name].append((options.start_at + phase.start_s,
-                                   options.start_at + phase.end_s))
-    return ranges
-
-
-def is_in_ranges(unix_s: float, ranges: Ranges) -> bool:
-    return any(start <= unix_s < end for start, end in ranges)
-
-
-def select_periods(periods: list[dict[str, Any]], ranges: Ranges) -> list[dict[str, Any]]:
+def select_periods(periods: list[dict[str, Any]], phase: Phase) -> list[dict[str, Any]]:
     return [period for period in periods
-            if is_in_ranges((period["start_unix_s"] + period["end_unix_s"]) / 2, ranges)]
+            if phase.contains_time((period["start_unix_s"] + period["end_unix_s"]) / 2)]
 
 
-def get_disk_p99_us(disk: dict[str, Any], ranges: Ranges) -> float:
+def get_disk_p99_us(disk: dict[str, Any], phase: Phase) -> float:
     histogram = Histogram()
-    for window in select_periods(disk["windows"], ranges):
+    for window in select_periods(disk["windows"], phase):
         histogram.merge(window["histogram"])
     return histogram.get_percentile_us(0.99)
 
 
-def summarize_reports(options: argparse.Namespace) -> None:
-    """Replaces each report's per-disk windows, most of its size, by one p99 per phase."""
-    for path in options.reports:
-        report = json.loads(path.read_text())
-        disks = report.pop("disks")
-        report["phases"] = {
-            name: {"ranges": ranges,
-                   "disk_p99s_us": [get_disk_p99_us(disk, ranges) for disk in disks]}
-            for name, ranges in get_phase_ranges(options).items()}
-        (options.output_directory / f"{path.stem}.summary").write_text(json.dumps(report))
+def write_summary(report_path: Path, output_directory: Path, start_time: float,
+                  phases: Sequence[Phase], report_count: int) -> None:
+    """Replaces a report's per-disk windows, most of its size, by one p99 for each phase.
+
+    `phases` count from the Unix time `start_time`. The run has `report_count` reports in all.
+    """
+    report = json.loads(report_path.read_text() or "{}")
+    if "disks" not in report:
+        raise BenchmarkError(f"{report_path} has no measurement; see the log beside it: {report}")
+    disks = report.pop("disks")
+    phases = [Phase(name, start_time + start, start_time + end) for name, start, end in phases]
+    report |= {"report_count": report_count, "phases": phases, "disk_p99s_us": {
+        phase.name: [get_disk_p99_us(disk, phase) for disk in disks] for phase in phases}}
+    (output_directory / f"{report_path.stem}.summary.xz").write_bytes(
+        lzma.compress(json.dumps(report).encode()))
 
 
-def format_phase(summaries: list[Report], name: str) -> str:
-    ranges = summaries[0]["phases"][name]["ranges"]
+def read_summaries(directory: Path) -> list[Report]:
+    summaries = [json.loads(lzma.decompress(path.read_bytes()))
+                 for path in sorted(directory.rglob("*.summary.xz"))]
+    if not summaries:
+        raise BenchmarkError(f"{directory} has no summary")
+    return summaries
+
+
+def format_phase(summaries: list[Report], phase: Phase) -> str:
     reads, writes = Histogram(), Histogram()
     completed_count = 0
     for summary in summaries:
-        for period in select_periods(summary["timeline"], ranges):
+        for period in select_periods(summary["timeline"], phase):
             completed_count += period["total"]["completed"]
             reads.merge(period["read"]["histogram"])
             writes.merge(period["write"]["histogram"])
     disk_p99s_us = [value for summary in summaries
-                    for value in summary["phases"][name]["disk_p99s_us"]] or [0]
+                    for value in summary["disk_p99s_us"][phase.name]] or [0]
     latencies_us = [histogram.get_percentile_us(fraction)
                     for histogram in (reads, writes) for fraction in (0.5, 0.99)]
     latencies_us += [statistics.median(disk_p99s_us), max(disk_p99s_us),
                      max(reads.max_ns, writes.max_ns) / 1000]
-    return (f"| {name} | {completed_count / sum(end - start for start, end in ranges):,.0f} | "
+    return (f"| {phase.name} | {completed_count / (phase.end_s - phase.start_s):,.0f} | "
             + " | ".join(f"{value / 1000:,.1f}" if value else "" for value in latencies_us) + " |")
 
 
-def print_figures(options: argparse.Namespace) -> None:
-    """Prints each phase's rate and latencies in ms. Fails if any report has an error."""
-    summaries = [json.loads(path.read_text()) for path in options.summaries]
+def print_latencies(summaries: list[Report], phases: Sequence[Phase]) -> None:
+    """Prints each phase's rate and latencies in ms, and the errors."""
     print("| phase | IOPS | read p50 | read p99 | write p50 | write p99 | median disk's p99 "
           "| worst disk's p99 | longest |\n" + "|---" * 9 + "|")
-    for name in summaries[0]["phases"]:
-        print(format_phase(summaries, name))
+    for phase in phases:
+        print(format_phase(summaries, phase))
     print(f"{len(summaries)} reports;", ", ".join(
         f"{key} {sum(summary['errors'][key] for summary in summaries)}"
         for key in ("wrong_reads", "io_errors", "unanswered", "dropped")))
     generators = [summary["generator"] for summary in summaries]
     print(f"generators: {sum(item['cpu_cores'] for item in generators):.1f} cores, busiest thread "
           f"{max(item['busiest_thread_utilization'] for item in generators):.0%}")
-    if options.plot:
-        # Only the machine that draws needs matplotlib.
-        from harness.plot import draw_timeline
-        events = {name: phase["ranges"][0][0] for name, phase in summaries[0]["phases"].items()
-                  if name in options.mark}
-        draw_timeline(options.plot, options.title, merge_timelines(summaries, 1), {}, events)
+
+
+def check_summaries(summaries: list[Report]) -> None:
+    if len(summaries) != summaries[0]["report_count"]:
+        raise BenchmarkError(
+            f"expected {summaries[0]['report_count']} summaries, found {len(summaries)}")
     if failed := [summary for summary in summaries if not summary["ok"]]:
         raise BenchmarkError(f"{len(failed)} reports failed: {failed[0]['errors']['messages'][:3]}")

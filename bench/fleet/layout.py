@@ -9,8 +9,11 @@ from pathlib import Path
 from harness.errors import BenchmarkError
 from harness.host import run_command
 
-# A "joining" node is a storage server that starts later. A "load" node is a `petal bench`.
-GROUPS = ("metadata", "storage", "joining", "load")
+# A "joining" node is a storage server that starts later. A "load" node is a `petal bench`, which
+# uses the gateways of its host.
+GROUPS = ("metadata", "storage", "joining", "gateway", "load")
+# For the daemon, its metrics and bench/tcp_echo.
+_PORTS_PER_NODE = 3
 _NODES_FILE = "nodes.json"
 
 
@@ -29,7 +32,10 @@ class Node:
         return f"{self.host}:{self.port}"
 
     def get_metrics_address(self) -> str:
-        return f"127.0.0.1:{self.port + 1}"
+        return f"{self.host}:{self.port + 1}"
+
+    def get_echo_address(self) -> str:
+        return f"{self.host}:{self.port + 2}"
 
 
 def parse_hosts(text: str, base_port: int) -> list[Node]:
@@ -42,7 +48,7 @@ def parse_hosts(text: str, base_port: int) -> list[Node]:
             case [host, group, node_count, rack] if group in GROUPS and node_count.isdigit():
                 for _ in range(int(node_count)):
                     nodes.append(Node(f"{group}-{group_counts[group]}", group, host,
-                                      base_port + 2 * host_counts[host], rack))
+                                      base_port + _PORTS_PER_NODE * host_counts[host], rack))
                     group_counts[group] += 1
                     host_counts[host] += 1
             case _:
@@ -60,15 +66,18 @@ def get_command_prefix(options: argparse.Namespace) -> list[str]:
 
 
 def format_node_config(node: Node, options: argparse.Namespace) -> str:
-    data_directory = options.data_directory / node.name
-    settings: dict[str, object] = {"address": node.get_address(),
-                                   "metrics_address": node.get_metrics_address()}
+    data_directory = options.data_directory.absolute() / node.name
+    settings: dict[str, object] = {"metrics_address": node.get_metrics_address()}
     if node.group == "metadata":
-        settings["data_directory"] = str(data_directory)
+        settings |= {"address": node.get_address(), "data_directory": str(data_directory)}
+    elif node.group == "gateway":
+        # Several gateways share a host's cores.
+        settings |= {"name": node.name, "runtime_directory": str(data_directory), "threads": 1}
     else:
         settings |= {
             "name": node.name,
             "rack": node.rack,
+            "address": node.get_address(),
             "devices": [f"{data_directory}-device-{index}" for index in range(options.devices)],
             "device_files.size": options.device_size,
             "device_files.allocation": options.allocation,
@@ -79,6 +88,9 @@ def format_node_config(node: Node, options: argparse.Namespace) -> str:
 def prepare_cluster(options: argparse.Namespace) -> None:
     """Creates the cluster directory, which must then be copied to every host."""
     nodes = parse_hosts(options.hosts_file.read_text(), options.base_port)
+    if ({node.host for node in nodes if node.group == "load"}
+            != {node.host for node in nodes if node.group == "gateway"}):
+        raise BenchmarkError("the groups load and gateway must have the same hosts")
     metadata_addresses = [node.get_address() for node in nodes if node.group == "metadata"]
     run_command([options.petal, "cluster", "init", "--dir", str(options.directory),
                  "--metadata-servers", ",".join(metadata_addresses)])

@@ -1,6 +1,5 @@
 """Records what a host does to any program: stalls, stolen time, flush latency and lost packets."""
 
-import argparse
 import contextlib
 import json
 import mmap
@@ -11,9 +10,9 @@ import threading
 import time
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, Sequence
 
-from fleet.figures import get_phase_ranges, is_in_ranges
+from fleet.figures import Phase
 from fleet.processes import Host
 from harness.host import get_cpu_seconds, sleep_until
 
@@ -61,27 +60,28 @@ def probe_stalls(end_unix_s: float) -> list[float]:
     return delays_ms
 
 
-def record_host(options: argparse.Namespace) -> None:
-    """Samples this host from --start-at. Needs root: no local process may delay the probes."""
-    host = Host(options)
+def record_host(host: Host, start_time: float, duration_s: int) -> None:
+    """Writes one sample a second. Only for root can no local process delay the probes."""
+    options = host.options
     groups = {node.group for node in host.nodes}
-    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    sleep_until(options.start_at)
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    sleep_until(start_time)
     flushes_ms: list[float] = []
     if "storage" in groups:
         threading.Thread(target=probe_flushes, args=(options.run_directory, flushes_ms),
                          daemon=True).start()
-    with options.output.open("w", buffering=1) as output:
-        for second in range(options.seconds):
+    with (options.output_directory / f"{options.host}.host").open("w", buffering=1) as output:
+        for second in range(duration_s):
             pids = [pid for node in host.nodes if (pid := host.find_pid(node)) is not None]
             before = read_counters(pids)
-            stall_ms = max(probe_stalls(options.start_at + second + 1), default=0)
+            stall_ms = max(probe_stalls(start_time + second + 1), default=0)
             sample = {key: round(max(0, value - before[key]), 2)
                       for key, value in read_counters(pids).items()}
             flush_count = len(flushes_ms)
             print(json.dumps(sample | {
                 "host": options.host, "group": "+".join(sorted(groups)),
-                "unix_s": options.start_at + second, "stall_ms": round(stall_ms, 1),
+                "unix_s": start_time + second, "stall_ms": round(stall_ms, 1),
                 "flushes_ms": flushes_ms[:flush_count]}), file=output)
             del flushes_ms[:flush_count]
 
@@ -100,16 +100,19 @@ def format_group(hosts: dict[str, list[dict[str, Any]]]) -> str:
                       for values in ([round(value, 2) for value in column] for column in columns))
 
 
-def print_hosts(options: argparse.Namespace) -> None:
+def print_hosts(directory: Path, phases: Sequence[Phase]) -> None:
     """Prints each phase's median and maximum over the hosts of each group."""
-    samples = [json.loads(line) for path in options.records for line in path.open()]
-    print("| phase | group | busy cores | petal cores | stolen cores | TCP segments/s "
+    samples = [json.loads(line) for path in directory.rglob("*.host") for line in path.open()
+               if line.endswith("\n")]
+    if not samples:
+        return
+    print("\n| phase | group | busy cores | petal cores | stolen cores | TCP segments/s "
           "| retransmissions/s | UDP drops/s | longest stall (ms) | flush p50 (ms) "
           "| flush p99 (ms) |\n" + "|---" * 11 + "|")
-    for name, ranges in get_phase_ranges(options).items():
+    for phase in phases:
         groups: dict[str, dict[str, list[dict[str, Any]]]] = defaultdict(lambda: defaultdict(list))
         for sample in samples:
-            if is_in_ranges(sample["unix_s"], ranges):
+            if phase.contains_time(sample["unix_s"]):
                 groups[sample["group"]][sample["host"]].append(sample)
         for group, hosts in sorted(groups.items()):
-            print(f"| {name} | {group} | {format_group(hosts)} |")
+            print(f"| {phase.name} | {group} | {format_group(hosts)} |")

@@ -6,17 +6,21 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from operator import attrgetter
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, Iterable, NamedTuple, Sequence
 
-from fleet.layout import Node, get_command_prefix, read_nodes
+from fleet.layout import GROUPS, Node, get_command_prefix, read_nodes
 from harness.errors import BenchmarkError
 from harness.host import get_cpu_seconds, get_peak_memory_mib, run_command, sleep_until
 
+# A destroyed server falls silent, and `start` skips it from then on.
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT,
-           "terminate": signal.SIGTERM}
+           "terminate": signal.SIGTERM, "destroy": signal.SIGSTOP}
+ACTIONS = ("start", "remove", *SIGNALS)
+_REMOVAL_TIMEOUT_SECONDS = 20
 _LEADER_LOOKUP_SECONDS = 3
 
 
@@ -28,7 +32,7 @@ class Step(NamedTuple):
 
 def parse_step(text: str) -> Step:
     offset_s, action, selectors = text.split(":")
-    if action != "start" and action not in SIGNALS:
+    if action not in ACTIONS:
         raise ValueError(f"unknown action {action}")
     return Step(float(offset_s), action, frozenset(selectors.split(",")))
 
@@ -41,6 +45,15 @@ class Host:
         self.all_nodes = read_nodes(options.directory)
         self.nodes = [node for node in self.all_nodes if node.host == options.host]
         options.run_directory.mkdir(parents=True, exist_ok=True)
+        options.output_directory.mkdir(parents=True, exist_ok=True)
+
+    def list_group(self, group: str) -> list[Node]:
+        """Returns the group's nodes on all hosts."""
+        return [node for node in self.all_nodes if node.group == group]
+
+    def is_coordinator(self) -> bool:
+        """One host sends the administration commands, and records the cluster's status."""
+        return self.list_group("load")[0] in self.nodes
 
     def get_path(self, node: Node, extension: str) -> Path:
         return Path(self.options.run_directory, f"{node.name}.{extension}")
@@ -64,57 +77,74 @@ class Host:
         self.get_path(node, "pid").write_text(str(process.pid))
 
     def apply_action(self, node: Node, action: str) -> None:
+        destruction_marker = self.get_path(node, "destroyed")
         if action == "start":
-            config = self.options.directory / f"{node.name}.toml"
-            self.start_petal(node, [node.get_role(), "--node-config", str(config)], "log")
+            if not destruction_marker.exists():
+                config = self.options.directory / f"{node.name}.toml"
+                self.start_petal(node, [node.get_role(), "--node-config", str(config)], "log")
         elif (pid := self.find_pid(node)) is not None:
-            os.kill(pid, SIGNALS[action])
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, SIGNALS[action])
+        if action == "destroy":
+            destruction_marker.touch()
+
+    def run_petal(self, *arguments: str) -> str:
+        return run_command([*get_command_prefix(self.options), *arguments])
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns {} if the cluster does not answer."""
+        with contextlib.suppress(BenchmarkError):
+            return dict(json.loads(self.run_petal("status", "--json")))
+        return {}
 
     def select_nodes(self, selectors: frozenset[str]) -> list[Node]:
-        leader_address = None
+        leader_addresses = []
         if "leader" in selectors and any(node.group == "metadata" for node in self.nodes):
-            status = run_command([*get_command_prefix(self.options), "status", "--json"])
-            leader_address = next(server["address"]
-                                  for server in json.loads(status)["metadata_servers"]
-                                  if server["state"] == "leader")
-        return [node for node in self.nodes if node.get_address() == leader_address
-                or selectors & {node.name, node.group, node.rack}]
+            leader_addresses = [server["address"]
+                                for server in self.get_status().get("metadata_servers", [])
+                                if server["state"] == "leader"]
+        return [node for node in self.nodes if node.get_address() in leader_addresses
+                or selectors & {"all", node.name, node.group, node.rack}]
+
+    def remove_servers(self, names: Iterable[str]) -> None:
+        """Retries, because the leader refuses until it has declared a server down."""
+        deadline = time.monotonic() + _REMOVAL_TIMEOUT_SECONDS
+        for name in names:
+            while True:
+                try:
+                    self.run_petal("server", "remove", name, "--no-wait")
+                    break
+                except BenchmarkError as error:
+                    if time.monotonic() > deadline:
+                        # The remaining steps are still worth their measurement.
+                        print(error, file=sys.stderr)
+                        break
+                    time.sleep(0.2)
+
+    def apply_steps(self, start_time: float, steps: Sequence[Step]) -> None:
+        known = {"all", "leader", *GROUPS}.union(
+            *({node.name, node.rack} for node in self.all_nodes))
+        if unknown := frozenset().union(*(step.selectors for step in steps)) - known:
+            raise BenchmarkError(f"no node, group or rack is named {', '.join(sorted(unknown))}")
+        for step in sorted(steps, key=attrgetter("offset_s")):
+            sleep_until(start_time + step.offset_s - _LEADER_LOOKUP_SECONDS)
+            nodes = self.select_nodes(step.selectors)
+            sleep_until(start_time + step.offset_s)
+            if step.action != "remove":
+                for node in nodes:
+                    self.apply_action(node, step.action)
+            elif self.is_coordinator():
+                self.remove_servers(step.selectors)
 
 
 def run_steps(options: argparse.Namespace) -> None:
     """Applies each step to this host's selected nodes, at its offset from --start-at."""
-    host = Host(options)
-    known = {"leader"}.union(*({node.name, node.group, node.rack} for node in host.all_nodes))
-    if unknown := frozenset().union(*(step.selectors for step in options.steps)) - known:
-        raise BenchmarkError(f"no node, group or rack is named {', '.join(sorted(unknown))}")
-    for step in sorted(options.steps, key=attrgetter("offset_s")):
-        sleep_until(options.start_at + step.offset_s - _LEADER_LOOKUP_SECONDS)
-        nodes = host.select_nodes(step.selectors)
-        sleep_until(options.start_at + step.offset_s)
-        for node in nodes:
-            host.apply_action(node, step.action)
+    Host(options).apply_steps(options.start_at, options.steps)
 
 
-def divide_rates(rates: str, process_count: int) -> str:
-    """Returns one process's share of comma-separated rates."""
-    return ",".join(str(float(rate) / process_count) for rate in rates.split(","))
-
-
-def start_load(options: argparse.Namespace) -> None:
-    """Starts this host's `petal bench` processes, each with an equal share of the totals."""
-    host = Host(options)
-    generators = [node for node in host.all_nodes if node.group == "load"]
-    for index, node in enumerate(generators):
-        if node not in host.nodes:
-            continue
-        disk_count, client_count = (len(range(index, total, len(generators)))
-                                    for total in (options.disks, options.clients))
-        host.get_path(node, "report").unlink(missing_ok=True)
-        host.start_petal(node, [
-            "bench", "--json", "--interval=1s", f"--name={node.name}", f"--seed={index + 1}",
-            f"--disks={disk_count}", f"--clients={client_count}",
-            f"--rate={divide_rates(options.rate, len(generators))}",
-            *options.bench_arguments.split()], "report")
+def divide_rates(rates: Iterable[float], process_count: int) -> str:
+    """Returns one process's share of each rate, separated by commas."""
+    return ",".join(str(rate / process_count) for rate in rates)
 
 
 def count_sockets(pid: int) -> int:

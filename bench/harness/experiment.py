@@ -114,9 +114,14 @@ def get_saturating_depth(options: argparse.Namespace) -> str:
     return f"--depth={math.ceil(64 / options.disks_per_server)}"
 
 
+def get_warmup(options: argparse.Namespace) -> str:
+    return f"--warmup={min(3, options.seconds)}s"
+
+
 def measure_capacity(setup: Setup) -> Capacity:
     log_progress("measuring the maximum rate")
-    arguments = [get_saturating_depth(setup.options), "--warmup=3s", "--duration=5s"]
+    arguments = [get_saturating_depth(setup.options), get_warmup(setup.options),
+                 f"--duration={min(5, setup.options.seconds)}s"]
     with setup.run_cluster() as cluster, setup.start_load(cluster, arguments) as load:
         report = load.wait_for_report()
     replica_iops = report["read"]["iops"] + setup.options.copies * report["write"]["iops"]
@@ -186,7 +191,8 @@ def run_open_loop(setup: Setup, capacity: Capacity) -> Iterator[Run]:
 def hold_open_loop(setup: Setup, capacity: Capacity, cluster: LocalCluster) -> Iterator[Run]:
     """Holds the load until the block ends, then reads every disk back."""
     options = setup.options
-    arguments = ["--warmup=3s", "--duration=2h", f"--interval={_INTERVAL_SECONDS}s", "--window=1s"]
+    arguments = [get_warmup(options), "--duration=2h", f"--interval={_INTERVAL_SECONDS}s",
+                 "--window=1s"]
     if options.load < 1:
         arguments += [f"--rate={options.load * capacity.client_iops:.0f}", "--depth=1024"]
     else:
