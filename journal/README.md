@@ -22,6 +22,7 @@ each defect.
 - [Bypassing a late server early](early-bypass.md)
 - [Changing devices online, and maintenance](online-device-changes.md)
 - [Changing tens of thousands of segments at once](bulk-changes.md)
+- [The fleet run of 0.6.0](fleet.md)
 - [The Cinder and Nova drivers](openstack-drivers.md)
 - [Clones: whiteouts, and a flatten that rewrites every layer](clones.md)
 - [Copies that consist of several replicas](joint-copies.md)
@@ -33,6 +34,7 @@ each defect.
 - [Failover in batches, on several threads](batched-failover.md)
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)
+- [Growing a VM's NBD disk, and what real libvirt daemons showed](libvirt.md)
 - [Handing a gateway over to a new process](gateway-handover.md)
 - [Handshake storms](handshake-storms.md)
 - [How long a running server stays out of its write sets](rejoin-delay.md)
