@@ -40,8 +40,13 @@ Status PrintEvacuationProgress(const GlobalOptions& global, const pb::ServerInfo
   if (!progress.IsDue()) return absl::OkStatus();
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   PETAL_ASSIGN_OR_RETURN(const auto status, FetchClusterStatus(cluster, global.timeout));
-  progress.PrintText(fmt::format("{} replicas to move; {}", SumDevices(server).replica_count,
-                                 FormatRepairProgress(status)));
+  std::string text = fmt::format("{} replicas to move; {}", SumDevices(server).replica_count,
+                                 FormatRepairProgress(status));
+  // A replica leaves only when its segment has all other copies.
+  if (status.up_server_count() + 1 < status.server_count()) {
+    text += "; some may wait until another server that is down is started or removed";
+  }
+  progress.PrintText(text);
   return absl::OkStatus();
 }
 
