@@ -14,6 +14,12 @@ namespace {
 
 std::string GetServerName(uint32_t index) { return fmt::format("storage-{}", index); }
 
+// The contexts last until the exit, because static objects keep algorithms that they have fetched.
+OSSL_LIB_CTX* CreateLibraryContext() {
+  static auto* const contexts = new std::vector<OSSL_LIB_CTX*>();
+  return contexts->emplace_back(OSSL_LIB_CTX_new());
+}
+
 }  // namespace
 
 EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const ClusterOptions& cluster,
@@ -32,9 +38,9 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   for (uint32_t index = 0; index < shape.thread_count; ++index) {
     Worker& worker = workers_.emplace_back();
     worker.index = index;
-    worker.thread = std::jthread([&worker, &created] {
+    worker.thread = std::jthread([&worker, &created, library_context = CreateLibraryContext()] {
       // Separate machines do not contend for the locks of one OpenSSL library context.
-      OSSL_LIB_CTX_set0_default(OSSL_LIB_CTX_new());
+      OSSL_LIB_CTX_set0_default(library_context);
       worker.loop = UringLoop::Create().value();
       created.count_down();
       worker.loop->Run();
