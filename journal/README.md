@@ -32,6 +32,7 @@ each defect.
 - [Detecting failures](failure-detection.md)
 - [Failover and repair with three copies](three-copy-failover.md)
 - [Failover in batches, on several threads](batched-failover.md)
+- [What limits the leader at 30,000 disks](leader-profile.md)
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)
 - [Growing a VM's NBD disk, and what real libvirt daemons showed](libvirt.md)
