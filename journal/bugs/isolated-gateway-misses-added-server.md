@@ -15,9 +15,12 @@ every metadata server, in which it must continue (P8).
 | The leader names the possible last servers, and the others keep announcing themselves there | Chosen. |
 
 **Fix.** With each answer to a registration or a heartbeat, the leader names the servers that hold the only current replica of an owned segment. It does so if it
-reaches neither that server nor the owner, and for 5 s after any list that admitted one copy. The receiver announces its address there four times a second, also after it has
-lost the leader. The last server passes that on to each gateway that asks it for a path to the leader. The gateway watches the address like those of its list: it holds its writes, gets a
-tunnel through the new server, and continues with two copies. At most 32 servers announce themselves at a time, in turns of 4 s, at up to 32 addresses.
+reaches neither that server nor the owner, and for 5 s after any list that admitted one copy. A storage server that gets such a list keeps it on a device, and announces its address four times a second,
+there and to the metadata servers. Those pass it on to the nodes that ask them for a path to the leader. The gateway watches the address like those of its list: it holds its writes, gets a
+tunnel through the new server, and continues with two copies. A gateway that gets the list connects to the last servers, and so can carry their tunnels.
+At most 32 nodes of each role get the list at a time, in turns of 4 s, and it has up to 32 addresses.
+
+The first version announced only to the last server. A review (by a model) showed that a metadata server without a leader, or another gateway, can be the only node on both sides.
 
 ## What the gateway cannot know
 
@@ -26,9 +29,9 @@ Compare each case with the run in which no server is added, and the metadata ser
 
 1. **The new server has not registered,** as in seed 1352, where the only metadata server was paused. It has no address but those of the metadata servers, so the gateway and its server
    receive the same messages in both runs. It is no member of the cluster either, and could take no write.
-2. **The new server reaches none of the servers that the gateway reaches.** Again every node on the gateway's side receives the same messages in both runs.
+2. **No path of running nodes leads from the new server to the gateway, apart from their direct link.** Again every node on the gateway's side receives the same messages in both runs.
    A working link between the new server and the gateway's host carries nothing, because only the gateway could open a connection on it, and it lacks the address.
 
 So the gateway acts the same in both runs. The simulator's checker exempts these two cases and no other.
 
-**Tests.** `SoleCopyTest.IsolatedGateway...` and `WaitsForAServerThatRegisteredJustBeforeTheLeaderFailed`.
+**Tests.** The last eight of `SoleCopyTest`.

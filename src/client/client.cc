@@ -212,9 +212,15 @@ class ClientNode final : public Client,
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
     if (response.has_server_sample()) standby_connector_.SetServerSample(response.server_sample());
+    for (const std::string& address : response.last_server_addresses())
+      context_.GetLink(address).SendPing();
     context_.GetSecondServerWatch().SetReport(response.has_server_reachability()
                                                   ? std::optional(response.server_reachability())
                                                   : std::nullopt);
+  }
+
+  void HandleAnnouncedServer(const AnnouncedServer& server) override {
+    context_.GetSecondServerWatch().AddAnnouncedServer(server);
   }
 
   void RequestServerReport() override { leader_.RequestHeartbeat(); }
@@ -285,8 +291,7 @@ class ClientNode final : public Client,
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
-    if (request.has_watch_server())
-      return context_.GetSecondServerWatch().AddAnnouncedServer(request.watch_server());
+    if (request.has_watch_server()) return HandleAnnouncedServer(request.watch_server());
     Responder responder(channel, request);
     if (request.has_find_path())
       return proxy_.AnswerPathQuery(request.find_path(), std::move(responder));

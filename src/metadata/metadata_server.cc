@@ -13,6 +13,7 @@
 #include "metadata/recovery/surveyed_store.h"
 #include "metadata/rules/store_relation.h"
 #include "metadata/state_snapshot.h"
+#include "protocol/announced_servers.h"
 #include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
 
@@ -162,6 +163,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       pb::Response response;
       response.mutable_leader_hint()->set_is_leader(IsLeader());
       response.mutable_leader_hint()->set_leader_address(log_->GetLeaderAddress());
+      if (log_->GetLeaderAddress().empty())
+        *response.mutable_leader_hint()->mutable_announced_servers() =
+            announced_servers_.ListServers();
       const auto& serials = state_.revoked_serials;
       if (request.find_leader().has_revocation_count() &&
           request.find_leader().revocation_count() < serials.size()) {
@@ -174,6 +178,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       response.mutable_admin()->mutable_revoked_serials()->Add(state_.revoked_serials.begin(),
                                                                state_.revoked_serials.end());
       channel.Respond(request.id(), std::move(response));
+    } else if (request.has_announce_server() && channel.GetPeer().role() == pb::ROLE_STORAGE) {
+      announced_servers_.AddServer(channel.GetPeer().name(), request.announce_server());
+      channel.Respond(request.id(), pb::Response());
     } else if (leader_) {
       leader_->HandleRequest(channel, request);
     } else if (request.has_suspect() && channel.GetPeer().role() == pb::ROLE_GATEWAY &&
@@ -188,6 +195,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   Node node_;
   mutable ThreadPool workers_{options_.worker_count};
   GlobalState state_;
+  AnnouncedServers announced_servers_{node_.loop};
   bool is_superseded_ = false;
   MemberFeatureLevels member_levels_;
   size_t state_bytes_ = 0;

@@ -36,6 +36,7 @@ struct LeaderFinder::Search {
   std::string follower_address;
   std::string hinted_address;
   Status refusal;
+  std::function<void(const AnnouncedServer&)> on_server;
 };
 
 void LeaderFinder::AddAddress(const std::string& address) {
@@ -162,6 +163,7 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
         if (result.ok()) {
           ++search->answer_count;
           const pb::LeaderHint& hint = result->leader_hint();
+          if (search->on_server) std::ranges::for_each(hint.announced_servers(), search->on_server);
           if (hint.is_leader() && !search->leader) {
             search->leader = channel->shared_from_this();
             search->leader_address = address;
@@ -185,6 +187,7 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
 Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   const auto search = std::make_shared<Search>(node_.loop);
   search_ = search;
+  search->on_server = on_server_;
   search->majority_count = addresses_.size() / 2 + 1;
   for (const std::string& address : addresses_) AskServer(search, address, "");
   if (!offered_tunnel_) co_await search->done;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/announced_servers.h"
 #include "protocol/routing/proxy_search.h"
 #include "runtime/task.h"
 
@@ -29,6 +30,11 @@ class LeaderFinder {
   // Unavailable if there is none now, and with Unauthenticated if they refuse this node.
   // The next call returns the same channel if it is still open and its server still leads.
   Task<StatusOr<std::shared_ptr<Channel>>> Connect();
+
+  // `callback` runs during Connect, for each of LeaderHint.announced_servers.
+  void SetServerCallback(std::function<void(const AnnouncedServer&)> callback) {
+    on_server_ = std::move(callback);
+  }
 
   // Makes the running or the next call of Connect return `tunnel`.
   void OfferTunnel(RoutedChannel tunnel);
@@ -92,6 +98,7 @@ class LeaderFinder {
 
   Node& node_;
   AnnouncementCallback on_announcement_;
+  std::function<void(const AnnouncedServer&)> on_server_;
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   Route route_;

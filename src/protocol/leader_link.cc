@@ -31,6 +31,7 @@ LeaderLink::LeaderLink(Node& node, Delegate& delegate)
       urgent_timeout_(node.GetTiming().ScaleLeaderTimeout(kMinUrgentTimeout)) {}
 
 void LeaderLink::Start() {
+  finder_.SetServerCallback(std::bind_front(&Delegate::HandleAnnouncedServer, &delegate_));
   tasks_.Spawn(MaintainSession());
   tasks_.Spawn(RefreshConnections());
   tasks_.Spawn(WatchPath());

@@ -24,6 +24,7 @@ class LeaderLink {
     virtual void HandleHeartbeatResponse(const pb::Response& /*response*/) {}
     virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
+    virtual void HandleAnnouncedServer(const AnnouncedServer& /*server*/) {}
     // Returns the channels on which the peer serves AnswerPathQuery and ConnectForPeer.
     virtual ChannelList ListTunnelProxies() { return {}; }
   };

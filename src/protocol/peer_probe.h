@@ -28,19 +28,19 @@ inline pb::Request MakeProbe(const std::string& address, bool is_padded = false)
   return request;
 }
 
-// A direct connection to a storage server that may be silent.
+// A direct connection to a server that may be silent.
 class ProbeConnection {
  public:
   // Call it before each use. It replaces a connection that has closed, or that has been silent for
   // kConnectTimeout since an earlier use. One that waits for its TLS handshake is kept, so a paused
   // server finds at most one handshake from this object when it resumes.
-  void Renew(Node& node, const std::string& address) {
+  void Renew(Node& node, const std::string& address, pb::Role role = pb::ROLE_STORAGE) {
     const Time now = node.loop.GetTime();
     if (channel_ && channel_->IsOpen()) {
       if (channel_->GetLastReceiveTime() > use_time_) use_time_ = now;
       if (channel_->IsHandshaking() || now - use_time_ < kConnectTimeout) return;
     }
-    channel_ = Channel::Connect(node, pb::ROLE_STORAGE, address);
+    channel_ = Channel::Connect(node, role, address);
     use_time_ = channel_->GetLastReceiveTime();
   }
 

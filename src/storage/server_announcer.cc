@@ -8,8 +8,6 @@ namespace petal {
 namespace {
 
 constexpr Duration kAnnouncementInterval = 250ms;
-constexpr Duration kAnnouncementLifetime = 5s;
-constexpr size_t kMaxAnnouncementCount = 256;
 
 }  // namespace
 
@@ -50,40 +48,32 @@ bool ServerAnnouncer::ReplaceTargets(const pb::AddressList& list) {
 }
 
 void ServerAnnouncer::SendAnnouncements() {
-  pb::Request request;
-  request.set_announce_server(address_);
-  for (auto& [address, connection] : targets_) {
-    connection.Renew(node_, address);
-    Channel& channel = *connection.GetChannel();
-    // The answer keeps the connection from being renewed.
-    if (channel.IsEstablished() && channel.GetPeer().feature_level() >= kFeatureLevelV06)
-      channel.Call(request, kConnectTimeout, [](const CallResult&) {});
-  }
-  if (!targets_.empty()) timer_.Start(kAnnouncementInterval, [this] { SendAnnouncements(); });
+  if (targets_.empty()) return metadata_connections_.clear();
+  for (auto& [address, connection] : targets_)
+    SendAnnouncement(connection, address, pb::ROLE_STORAGE);
+  for (const std::string& address : node_.cluster.metadata_addresses)
+    SendAnnouncement(metadata_connections_[address], address, pb::ROLE_METADATA);
+  timer_.Start(kAnnouncementInterval, [this] { SendAnnouncements(); });
 }
 
-void ServerAnnouncer::RecordAnnouncement(const std::string& server_name,
-                                         const std::string& address) {
-  RemoveExpiredAnnouncements();
-  if (announcements_.size() < kMaxAnnouncementCount || IsAnnounced(address))
-    announcements_[address] = {server_name, node_.loop.GetTime()};
+void ServerAnnouncer::SendAnnouncement(ProbeConnection& connection, const std::string& address,
+                                       pb::Role role) {
+  connection.Renew(node_, address, role);
+  Channel& channel = *connection.GetChannel();
+  if (!channel.IsEstablished() || channel.GetPeer().feature_level() < kFeatureLevelV06) return;
+  pb::Request request;
+  request.set_announce_server(address_);
+  // The answer keeps the connection from being renewed.
+  channel.Call(request, kConnectTimeout, [](const CallResult&) {});
 }
 
 void ServerAnnouncer::ForwardAnnouncements(Channel& gateway) {
   if (gateway.GetPeer().feature_level() < kFeatureLevelV06) return;
-  RemoveExpiredAnnouncements();
-  for (const auto& [address, announcement] : announcements_) {
+  for (const AnnouncedServer& server : received_.ListServers()) {
     pb::Request request;
-    request.mutable_watch_server()->set_server(announcement.server_name);
-    request.mutable_watch_server()->set_address(address);
+    *request.mutable_watch_server() = server;
     gateway.Notify(request);
   }
-}
-
-void ServerAnnouncer::RemoveExpiredAnnouncements() {
-  std::erase_if(announcements_, [now = node_.loop.GetTime()](const auto& entry) {
-    return now - entry.second.receive_time > kAnnouncementLifetime;
-  });
 }
 
 }  // namespace petal

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/announced_servers.h"
 #include "protocol/peer_probe.h"
 #include "runtime/task.h"
 #include "storage/blob_table.h"
@@ -14,7 +15,7 @@ namespace petal {
 
 // Tells a gateway without a leader of the storage servers that it does not know, so that it stops
 // acknowledging writes with one copy. Each server announces itself at the addresses that the leader
-// has named, and the servers there pass the announcements on to their gateways.
+// has named, and to the metadata servers. Those pass it on to the nodes that search for a leader.
 class ServerAnnouncer {
  public:
   // `stores` must outlive this object. They keep the targets for a restart without a leader.
@@ -27,23 +28,17 @@ class ServerAnnouncer {
   // next call.
   void SetTargets(const pb::Response& response);
 
-  void RecordAnnouncement(const std::string& server_name, const std::string& address);
-  bool IsAnnounced(const std::string& address) const { return announcements_.contains(address); }
+  AnnouncedServers& GetReceivedAnnouncements() { return received_; }
   // Sends the recent announcements to a gateway that searches for a path to the leader.
   void ForwardAnnouncements(Channel& gateway);
 
  private:
-  struct Announcement {
-    std::string server_name;
-    Time receive_time;
-  };
-
   // On the first working store; nothing if there is none.
   std::optional<BlobTable> FindTargetTable() const;
   // Returns whether the targets have changed.
   bool ReplaceTargets(const pb::AddressList& list);
   void SendAnnouncements();
-  void RemoveExpiredAnnouncements();
+  void SendAnnouncement(ProbeConnection& connection, const std::string& address, pb::Role role);
 
   Node& node_;
   const std::string address_;
@@ -51,7 +46,8 @@ class ServerAnnouncer {
   bool has_leader_response_ = false;
   // Both by address.
   std::map<std::string, ProbeConnection> targets_;
-  std::map<std::string, Announcement> announcements_;
+  std::map<std::string, ProbeConnection> metadata_connections_;
+  AnnouncedServers received_{node_.loop};
   Timer timer_;
 };
 

@@ -277,6 +277,10 @@ class StorageNode final : public StorageServer,
     announcer_.SetTargets(response);
   }
 
+  void HandleAnnouncedServer(const AnnouncedServer& server) override {
+    announcer_.GetReceivedAnnouncements().AddServer(server.server(), server.address());
+  }
+
   void ApplyUpdate(const pb::MapUpdate& update) override {
     stores_.ApplyUpdate(update);
     peers_.SetViewKey(update.view_key());
@@ -290,7 +294,8 @@ class StorageNode final : public StorageServer,
       if (self.GetPeer().role() != pb::ROLE_STORAGE) return HandleLeaderRequest(self, request);
       if (!request.has_announce_server())
         return HandlePeerRequest(request, Responder(self, request));
-      announcer_.RecordAnnouncement(self.GetPeer().name(), request.announce_server());
+      announcer_.GetReceivedAnnouncements().AddServer(self.GetPeer().name(),
+                                                      request.announce_server());
       Responder(self, request).SendStatus(absl::OkStatus());
     };
     switch (channel.GetPeer().role()) {
@@ -337,7 +342,8 @@ class StorageNode final : public StorageServer,
     if (!request.has_probe()) return HandleRelayedRequest(channel, request);
     const std::string& address = request.probe().address();
     prober_.AnswerProbe(request.probe(),
-                        stores_.IsKnownAddress(address) || announcer_.IsAnnounced(address),
+                        stores_.IsKnownAddress(address) ||
+                            announcer_.GetReceivedAnnouncements().HasAddress(address),
                         Responder(channel, request));
   }
 

@@ -212,7 +212,7 @@ Task<CallResult> Leader::RegisterServer(std::shared_ptr<Channel> channel,
                                         pb::RegisterServer request) {
   const std::string name = request.name();
   CallResult result = co_await servers_.Register(std::move(channel), std::move(request));
-  if (result.ok()) last_servers_.AddAddresses(name, *result);
+  if (result.ok()) last_servers_.AddAddressesForServer(name, *result);
   co_return result;
 }
 
@@ -251,7 +251,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
   for (const StoreId store : healthy) {
     *response.mutable_write_limits()->add_stores() = context_.space.GetWriteLimit(store);
   }
-  last_servers_.AddAddresses(channel.GetPeer().name(), response);
+  last_servers_.AddAddressesForServer(channel.GetPeer().name(), response);
   return response;
 }
 
@@ -346,7 +346,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     pb::Response response = BuildHeartbeatResponse(servers_, request.gateway_heartbeat());
     *response.mutable_server_reachability() = BuildServerReachability(
         context_, monitor_, servers_, request.gateway_heartbeat().has_sole_copy());
-    last_servers_.RecordReport(response.server_reachability());
+    last_servers_.AddAddressesForGateway(session->instance, response);
     return responder.Send(std::move(response));
   } else if (request.has_probe()) {
     pb::Response response;

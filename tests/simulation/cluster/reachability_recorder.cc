@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/environment/simulated_network.h"
@@ -31,6 +32,25 @@ bool CanStoreWrites(StorageNode& node) {
          std::ranges::all_of(node.GetDrives(), IsDriveHealthy);
 }
 
+// Whether running nodes of any role could pass the address of `server` on to `gateway`. See
+// journal/bugs/isolated-gateway-misses-added-server.md.
+bool HasIndirectPath(SimulatedNetwork& network, SimulatedCluster& cluster,
+                     const SimulatedNode& server, const SimulatedNode& gateway) {
+  std::vector<const SimulatedNode*> reached_nodes = {&server};
+  for (size_t index = 0; index < reached_nodes.size(); ++index) {
+    for (SimulatedNode* node : cluster.ListNodes()) {
+      if (!node->IsRunning() || node->GetProcess().IsPaused() ||
+          std::ranges::count(reached_nodes, node) != 0 ||
+          !network.HasLink(reached_nodes[index]->GetName(), node->GetName())) {
+        continue;
+      }
+      if (node == &gateway && index != 0) return true;
+      if (node != &gateway) reached_nodes.push_back(node);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 ReachabilityRecorder::ReachabilityRecorder(Simulation& simulation, SimulatedCluster& cluster,
@@ -55,13 +75,6 @@ void ReachabilityRecorder::TakeSample() {
   const auto reaches_leader = [&](const SimulatedNode& node) {
     return leader != nullptr && !leader->GetProcess().IsPaused() && has_link(node, *leader);
   };
-  // See journal/bugs/isolated-gateway-misses-added-server.md.
-  const auto can_announce = [&](const StorageNode& server, const GatewayNode& gateway) {
-    return std::ranges::any_of(cluster_.GetStorageNodes(), [&](const StorageNode& peer) {
-      return &peer != &server && peer.IsRunning() && has_link(server, peer) &&
-             has_link(gateway, peer);
-    });
-  };
   for (const StorageNode& server : cluster_.GetStorageNodes()) {
     if (server.IsRunning() && reaches_leader(server)) registered_servers_.insert(server.GetName());
   }
@@ -80,7 +93,8 @@ void ReachabilityRecorder::TakeSample() {
       period.is_address_known |= is_registered && has_leader;
       update_time(period.gateway_time,
                   is_registered && has_link(gateway, server) &&
-                      (period.is_address_known || can_announce(server, gateway)));
+                      (period.is_address_known ||
+                       HasIndirectPath(simulation_.GetNetwork(), cluster_, server, gateway)));
       update_time(period.leader_time, has_leader && has_link(server, *leader));
     }
   }

@@ -57,6 +57,29 @@ class SoleCopyTest : public MirrorScenarioWithServers<2>,
     cluster_.SplitNetwork({&GetGateway(0), left_});
   }
 
+  const SimulatedNode& CutLastServerAndFollowerFromLeader() {
+    EXPECT_EQ(TakeOffline(*right_), absl::OkStatus());
+    EXPECT_EQ(RunRequest({GetParam()}), absl::OkStatus());
+    auto& members = cluster_.GetMetadataNodes();
+    MetadataNode& follower = members[cluster_.FindLeader() == &members[0] ? 1 : 0];
+    cluster_.SplitNetwork({&GetGateway(0), left_, &follower});
+    return follower;
+  }
+
+  // Then starts gateway-1 if it is stopped, and expects two copies of a request.
+  void AddServersWithoutLinkToLastServer(int server_count) {
+    simulation_.RunFor(10s);
+    for (int index = 2; index < 2 + server_count; ++index) {
+      network_.Partition({"storage-" + std::to_string(index)}, {left_->GetName()});
+      cluster_.AddStorageNode();
+    }
+    simulation_.RunFor(1s);
+    GetGateway(1).Start();
+    simulation_.RunFor(1s);
+    cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+    ASSERT_OK(RunRequest({GetParam()}, 20s));
+  }
+
   std::optional<Status> result_;
 };
 
@@ -260,6 +283,26 @@ TEST_P(SoleCopyTest, WaitsForAnAddedServerThatRestartedWithoutALeader) {
   ASSERT_FALSE(WaitForSuccess(10s));
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
   ASSERT_TRUE(WaitForSuccess(10s));
+}
+
+TEST_P(SoleCopyTest, MetadataServerWithoutALeaderTellsTheGateway) {
+  const SimulatedNode& follower = CutLastServerAndFollowerFromLeader();
+  network_.Partition({follower.GetName()}, {left_->GetName()});
+  AddServersWithoutLinkToLastServer(1);
+}
+
+TEST_P(SoleCopyTest, MetadataServerWithoutALeaderTellsTheLastServer) {
+  const SimulatedNode& follower = CutLastServerAndFollowerFromLeader();
+  network_.Partition({follower.GetName()}, {"gateway-0"});
+  AddServersWithoutLinkToLastServer(1);
+}
+
+TEST_P(SoleCopyTest, SecondGatewayCarriesTheTunnelOfTheLastServer) {
+  ASSERT_NO_FATAL_FAILURE(CutLastServerFromLeader());
+  GetGateway(1).Kill();
+  network_.UnblockLink("gateway-1", left_->GetName());
+  network_.UnblockLink(left_->GetName(), "gateway-1");
+  AddServersWithoutLinkToLastServer(3);
 }
 
 // See journal/bugs/isolated-gateway-misses-added-server.md.

@@ -5,7 +5,7 @@
 namespace petal {
 namespace {
 
-// These limit the TLS handshakes. The servers of a larger cluster announce themselves in turns.
+// These limit the TLS handshakes. The nodes of a larger cluster get the addresses in turns.
 constexpr size_t kMaxLastServerAddressCount = 32;
 constexpr size_t kMaxAnnouncerCount = 32;
 constexpr Duration kAnnouncerRotationInterval = 4s;
@@ -23,24 +23,29 @@ bool HasCurrentReplicaOnOtherServer(const GlobalState& state, const SegmentConfi
 
 }  // namespace
 
-void LastServerFinder::RecordReport(const pb::ServerReachability& report) {
-  if (report.reached_servers_size() == 1 ||
-      (report.reached_servers().empty() && !report.unreached_endpoints().empty())) {
-    admission_time_ = context_.GetTime();
-  }
+void LastServerFinder::AddAddressesForServer(const std::string& server_name,
+                                             pb::Response& response) {
+  if (const pb::ServerRecord* server = context_.state.FindServer(server_name))
+    AddAddresses(server->id(), context_.state.servers.size(), server->id(), response);
 }
 
-void LastServerFinder::AddAddresses(const std::string& server_name, pb::Response& response) {
-  const GlobalState& state = context_.state;
-  const pb::ServerRecord* server = state.FindServer(server_name);
-  if (server == nullptr) return;
-  const size_t group_count = (state.servers.size() - 1) / kMaxAnnouncerCount + 1;
+void LastServerFinder::AddAddressesForGateway(uint64_t instance, pb::Response& response) {
+  const pb::ServerReachability& report = response.server_reachability();
+  // With any other report, the gateway contacts every server that the leader does not reach.
+  if (report.reached_servers().empty() && report.unreached_endpoints().empty())
+    return AddAddresses(instance, context_.state.gateways.size(), /*own_server=*/0, response);
+  if (report.reached_servers_size() < 2) admission_time_ = context_.GetTime();
+}
+
+void LastServerFinder::AddAddresses(uint64_t node_index, size_t node_count, ServerId own_server,
+                                    pb::Response& response) {
+  const size_t group_count = (node_count - 1) / kMaxAnnouncerCount + 1;
   const auto rotation_count =
       static_cast<size_t>(context_.GetTime().time_since_epoch() / kAnnouncerRotationInterval);
-  if ((server->id() + rotation_count) % group_count != 0) return;
+  if ((node_index + rotation_count) % group_count != 0) return;
   if (context_.GetTime() >= next_scan_time_) ScanDisks();
   for (const auto& [address, id] : last_servers_) {
-    if (id != server->id()) response.add_last_server_addresses(address);
+    if (id != own_server) response.add_last_server_addresses(address);
   }
 }
 

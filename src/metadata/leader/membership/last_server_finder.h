@@ -16,12 +16,14 @@ class LastServerFinder {
                    GatewaySessions& gateways)
       : context_(context), monitor_(monitor), gateways_(gateways) {}
 
-  // For each report that a gateway is sent.
-  void RecordReport(const pb::ServerReachability& report);
-  // Sets last_server_addresses in a response to the storage server `server_name`.
-  void AddAddresses(const std::string& server_name, pb::Response& response);
+  // These set last_server_addresses in a response. That to a gateway has its server_reachability.
+  void AddAddressesForServer(const std::string& server_name, pb::Response& response);
+  void AddAddressesForGateway(uint64_t instance, pb::Response& response);
 
  private:
+  // The receiver is number `node_index` of `node_count`, and is not told of `own_server`.
+  void AddAddresses(uint64_t node_index, size_t node_count, ServerId own_server,
+                    pb::Response& response);
   void ScanDisks();
 
   const LeaderContext& context_;
