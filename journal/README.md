@@ -61,6 +61,8 @@ each defect.
 - [Polling for serial requests](polling.md)
 - [Problems and log limits](problems.md)
 - [Proving the global state after a reboot](state-proof.md)
+- [Clean stops of metadata servers and gateways](clean-stops.md)
+- [The reproduction scripts of earlier bugs, run on 0.6.0](regression-cases.md)
 - [Recoveries that refuse instead of guessing](recovery-without-guesses.md)
 - [Recovering the global state](metadata-recovery.md)
 - [Repairing 40 TB in an hour](wide-repair.md)
