@@ -62,16 +62,22 @@ Task<> RunTrustingOperator(Run& run) {
     pb::AdminRequest request;
     for (const StorageNode* node : run.faults.ListStorageNodes()) {
       const std::string& name = node->GetName();
-      if (earlier_names.contains(name) && waiting_names.contains(name) && !node->MayHoldOldImage())
+      if (run.allows_trust && earlier_names.contains(name) && waiting_names.contains(name) &&
+          !node->MayHoldOldImage())
         request.mutable_trust_servers()->add_names(name);
     }
     const std::set<std::string> earlier_members =
         std::exchange(waiting_members, ListUnprovenMembers(run, response->status()));
-    if (!waiting_members.empty() && waiting_members == earlier_members) {
+    // A server that an earlier episode has lost may be the only witness of a sole member.
+    const bool lacks_witness =
+        run.faults.ListMetadataNodes().size() == 1 &&
+        response->status().up_server_count() < response->status().server_count();
+    if ((run.allows_trust || lacks_witness) && !waiting_members.empty() &&
+        waiting_members == earlier_members) {
       request.mutable_trust_servers()->mutable_names()->Add(waiting_members.begin(),
                                                             waiting_members.end());
     }
-    if (!request.has_trust_servers() || !run.allows_trust) continue;
+    if (!request.has_trust_servers()) continue;
     waiting_members.clear();
     waiting_names.clear();
     if (response->status().feature_level() < kFeatureLevelV06) {
