@@ -51,6 +51,8 @@ refused, and a seed of the repair model.
 - The space check ignored whiteouts. At 90% fill, trims of 29 clones filled both devices, and the next failed with `EIO`, half applied. They now count as new space.
 - In seed 70031, packets of a running server were delayed by up to 500 ms, towards the leader and the gateway at once, and a write had one copy. That is the same evidence as a pause.
   The checker counts a link as interrupted while it delays a packet by `probe_timeout` or more.
+- In seed 502174, a cut of 38 ms silenced a server until its retransmissions, and a write had one copy. The gateway now waits 220 ms, one retransmission timeout of Linux, which
+  adds 70 ms to a failover to the last server. The checker also sees a cut between two samples, if it delays a packet by 210 ms.
 
 **Cost.** Writes wait where they had one copy; the README lists those cases. A new gateway process waits up to 2 s before its first write with one copy.
 While at most two servers are up, each gateway thread pings up to 16 addresses ten times a second, and all addresses if it writes to the last server.

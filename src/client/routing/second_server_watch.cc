@@ -15,6 +15,9 @@ namespace {
 // A server is unreachable once no path has carried an answer for this long. That suffices to open a
 // connection at a round trip of 500 ms, or to find a relay.
 constexpr Duration kSecondServerTimeout = 2s;
+// Exceeds the shortest retransmission timeout of Linux, so that a short loss of packets causes no
+// write with one copy.
+constexpr Duration kMinConfirmingSilence = 220ms;
 // The interval grows with the time for which writes have been held.
 constexpr Duration kMinWatchInterval = 2ms;
 constexpr Duration kMaxWatchInterval = 100ms;
@@ -89,8 +92,8 @@ bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
   if (!endpoint.is_failure_proven || link.WasReset() || has_new_message)
     return endpoint.silence < kSecondServerTimeout;
   // The failure detector has tried the other paths, so this gateway only checks its own.
-  return !link.IsFailing() &&
-         std::max(endpoint.silence, link.GetSilence()) < node_.GetTiming().probe_timeout;
+  return !link.IsFailing() && std::max(endpoint.silence, link.GetSilence()) <
+                                  std::max(node_.GetTiming().probe_timeout, kMinConfirmingSilence);
 }
 
 std::string SecondServerWatch::DescribeSecondServer(const std::string& server) const {

@@ -168,16 +168,18 @@ Duration SimulatedNetwork::DrawLatency(Link link) {
   const bool is_long = random.DrawChance(options_.long_delay_probability);
   const Duration delay =
       random.DrawDuration({}, is_long ? options_.max_long_delay : options_.max_jitter);
-  if (delay >= kMinInterruptingDelay) {
-    Duration& end_time = interruption_end_times_[link];
-    end_time = std::max(end_time, simulation_.GetElapsedTime() + delay);
-  }
+  if (delay >= kMinInterruptingDelay) RecordInterruption(link, delay);
   return latency + delay;
+}
+
+void SimulatedNetwork::RecordInterruption(Link link, Duration duration) {
+  Duration& end_time = interruption_end_times_[link];
+  end_time = std::max(end_time, simulation_.GetElapsedTime() + duration);
 }
 
 void SimulatedNetwork::RetransmitHeldPackets() {
   for (const auto& socket : std::exchange(blocked_senders_, {})) {
-    socket->ScheduleDelivery(
+    socket->ScheduleRetransmission(
         simulation_.GetRandom().DrawDuration({}, options_.max_retransmit_delay));
   }
 }

@@ -119,6 +119,7 @@ class SimulatedNetwork {
   Link GetLink(const std::string& source, const std::string& destination);
   std::vector<std::shared_ptr<SimulatedSocket>> ListSockets(const SimulatedHost& host);
   Duration DrawLatency(Link link);
+  void RecordInterruption(Link link, Duration duration);
   void RetransmitHeldPackets();
 
   Simulation& simulation_;

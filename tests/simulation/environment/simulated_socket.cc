@@ -104,6 +104,19 @@ void SimulatedSocket::ScheduleOnce(bool SimulatedSocket::*is_scheduled,
   });
 }
 
+void SimulatedSocket::ScheduleRetransmission(Duration delay) {
+  // ReachabilityRecorder samples a longer block itself.
+  constexpr Duration kMaxUnsampledBlockTime = 100ms;
+  // A gateway waits longer for the only second server.
+  constexpr Duration kMinInterruptingSilence = 210ms;
+  const Duration block_time =
+      packets_.empty() ? Duration::max()
+                       : network_->simulation_.GetElapsedTime() - packets_.front().arrival_time;
+  if (block_time < kMaxUnsampledBlockTime && block_time + delay >= kMinInterruptingSilence)
+    network_->RecordInterruption({host_, peer_->host_}, delay);
+  ScheduleDelivery(delay);
+}
+
 void SimulatedSocket::ScheduleSend() {
   if (output_.empty()) return;
   ScheduleOnce(&SimulatedSocket::is_send_scheduled_, &SimulatedSocket::SendOutput);

@@ -28,6 +28,8 @@ class SimulatedSocket {
 
   // Delivers this socket's due packets after `delay`.
   void ScheduleDelivery(Duration delay);
+  // The same for packets that were blocked.
+  void ScheduleRetransmission(Duration delay);
 
  private:
   class SocketStream;
