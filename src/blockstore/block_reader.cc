@@ -66,6 +66,15 @@ void BlockReader::ReadRecords(SegmentId segment, IndexPager& pager,
   FinishLookup(request, absl::OkStatus());
 }
 
+void BlockReader::ReadLocations(std::span<const Location> locations,
+                                BlockStore::ReadCallback on_done) {
+  Request& request = CreateRequest({});
+  request.on_data = std::move(on_done);
+  request.verifies_data = false;
+  for (const Location location : locations) request.slots.push_back({.entry = {location}});
+  StartRequest(request);
+}
+
 void BlockReader::FinishLookup(Request& request, const Status& status) {
   request.status.Update(status);
   if (--request.pending_lookup_count > 0) return;
@@ -89,6 +98,7 @@ BlockReader::Request& BlockReader::CreateRequest(SegmentId segment) {
   request.transfer_time = request.start.time;
   request.segment = segment;
   request.status = absl::OkStatus();
+  request.verifies_data = true;
   request.slots.clear();
   return request;
 }
@@ -231,7 +241,7 @@ void BlockReader::FinishRequest(Request& request) {
   }
   Status status = request.status;
   if (request.on_data) {
-    if (status.ok()) status = VerifySlots(request);
+    if (status.ok() && request.verifies_data) status = VerifySlots(request);
     const ByteSpan data = request.buffer.GetBlocks(0, status.ok() ? request.slots.size() : 0);
     std::exchange(request.on_data, nullptr)(status, data);
   } else {

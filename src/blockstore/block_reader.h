@@ -29,6 +29,8 @@ class BlockReader {
             BlockStore::ReadCallback on_done);
   void ReadRecords(SegmentId segment, IndexPager& pager, std::span<const BlockRange> ranges,
                    Tombstones tombstones, BlockStore::RecordsCallback on_done);
+  // Reads blocks of the device without verification. An unreadable one has arbitrary content.
+  void ReadLocations(std::span<const Location> locations, BlockStore::ReadCallback on_done);
 
  private:
   // One block of a request's result.
@@ -59,6 +61,7 @@ class BlockReader {
     Time transfer_time;
     SegmentId segment;
     Status status;
+    bool verifies_data = true;
     std::vector<Slot> slots;
     BlockBuffer buffer;
     uint64_t pending_lookup_count = 0;

@@ -14,6 +14,7 @@
 #include "blockstore/log/checkpointer.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/metadata_scrubber.h"
+#include "blockstore/replaced_records.h"
 #include "blockstore/space/defragmenter.h"
 #include "blockstore/space/discarder.h"
 #include "blockstore/space/space_manager.h"
@@ -263,6 +264,11 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     std::ranges::transform(ranges, clamped.begin(), ClampRange);
     activity_.RecordRequest();
     reader_.ReadRecords(segment, pager_, clamped, tombstones, std::move(on_done));
+  }
+  void ReadReplacedRecords(SegmentId segment, std::vector<BlockRecord> damaged,
+                           RecordsCallback on_done) override {
+    blockstore::ReadReplacedRecords(reader_, segment, state_.GetReplica(segment),
+                                    std::move(damaged), std::move(on_done));
   }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
     std::vector<BlockRecord> records;

@@ -227,6 +227,11 @@ class BlockStore {
   virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
                            Tombstones tombstones, RecordsCallback on_done) = 0;
 
+  // Returns those of the ascending `damaged` records whose data an unacknowledged write has
+  // replaced in this store, as far as the device still holds it.
+  virtual void ReadReplacedRecords(SegmentId segment, std::vector<BlockRecord> damaged,
+                                   RecordsCallback on_done) = 0;
+
   // Queries. They require that the index of their blocks is resident. Those that return a prefix
   // require that only of the first block, and end where the index is not resident. A resident index
   // stays so until control returns to the event loop. See also index_loading.h.

@@ -47,6 +47,24 @@ bool DependsOnDeferredWrites(RecordType type) {
          type != RecordType::kPatchLeaf;
 }
 
+// Writes without a watermark come from no owner, and a replica with a gap may hold outdated data.
+bool RetainsReplacedBlocks(const ReplicaProgress& progress) {
+  return progress.IsComplete() && progress.acknowledged != Version();
+}
+
+// Returns the blocks of the writes above the watermark, or some number from kMaxCount on.
+uint64_t CountUnacknowledgedBlocks(const Replica& replica) {
+  if (!RetainsReplacedBlocks(replica.progress)) return 0;
+  uint64_t count = 0;
+  for (size_t index = replica.changes.size(); index-- > 0;) {
+    const Change& change = replica.changes[index];
+    if (change.version <= replica.progress.acknowledged || count >= ReplacedBlocks::kMaxCount)
+      break;
+    if (change.kind == ChangeKind::kWrite) count += change.blocks.GetCount();
+  }
+  return count;
+}
+
 // A stable radix sort.
 void SortByPage(std::vector<IndexRecord>& records) {
   constexpr uint64_t kRadix = 256;
@@ -102,7 +120,8 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   }
   if (header.type == RecordType::kLocationsImage)
     return paged_locations_.DecodeChunk(reader) && reader.IsValid();
-  ReadLocationChanges(header.type, reader, freed);
+  ReadLocationChanges(header.type, reader,
+                      header.type == RecordType::kFreeOrphans ? freed : replaced_);
   if (header.type == RecordType::kFreeOrphans) return reader.IsValid();
 
   const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
@@ -112,13 +131,59 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   if (DependsOnDeferredWrites(header.type)) ApplyDeferredWrites(replica, freed);
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
+    replica.replaced_blocks.ReleaseAll(freed);
     replica_lookup_.erase(position);
     replicas_.erase(header.segment);
     return true;
   }
   const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);
+  RetainReplacedBlocks(replica, freed);
   AddToTotals(header.segment, replica, 1);
   return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
+}
+
+void StoreState::RetainReplacedBlocks(Replica& replica, FreeQueue& freed) {
+  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, freed);
+  if (replaced_.IsEmpty()) return;
+  // The record of a leaf does not tell which mutation has freed a location.
+  if (RetainsReplacedBlocks(replica.progress) && !replica.changes.empty() &&
+      replica.changes.back().kind == ChangeKind::kWrite) {
+    replica.replaced_blocks.AddLocations(replaced_, replica.progress.last, freed);
+  }
+  replaced_.Drain([&freed](Location location) { freed.Add({location}); });
+}
+
+void StoreState::ApplyReplacedImage(ByteReader& reader, Replica& replica, FreeQueue& freed) {
+  const Version version = ReadStamp(reader).version;
+  for (const Location location :
+       reader.ReadArray<Location>(reader.GetRemainingSize() / sizeof(Location)))
+    replaced_.Add({location});
+  replica.replaced_blocks.ReleaseAll(freed);
+  replica.replaced_blocks.AddLocations(replaced_, version, freed);
+}
+
+void StoreState::ReserveReplacedBlocks(FreeSpaceMap& free_space) {
+  for (const auto& [segment, replica] : replicas_) {
+    replica->replaced_blocks.RemoveEntries([&](const ReplacedBlocks::Entry& entry) {
+      // The log does not record FreeReplacedBlocks.
+      const bool is_reused = free_space.CountFreeBlocksAt(entry.location, 1) == 0;
+      if (!is_reused) free_space.Take({entry.location, 1});
+      replaced_block_count_ -= is_reused ? 1 : 0;
+      return is_reused;
+    });
+  }
+}
+
+void StoreState::FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
+  for (const auto& [segment, replica] : replicas_) {
+    if (replaced_block_count_ == 0) return;
+    replica->replaced_blocks.RemoveEntries([&](const ReplacedBlocks::Entry& entry) {
+      if (entry.batch_number >= batch_number_limit) return false;
+      free_space.Free(entry.location);
+      --replaced_block_count_;
+      return true;
+    });
+  }
 }
 
 void StoreState::FinishReplay(size_t thread_count) {
@@ -140,6 +205,7 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
   }
   unpaged_memory_size_ += sign * replica.index.EstimateMemorySize();
   leaf_totals_.Add(replica.leaves.GetTotals(), sign);
+  replaced_block_count_ += sign * replica.replaced_blocks.GetEntries().size();
   change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }
@@ -148,8 +214,18 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
 void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
   if (replica.deferred_writes.empty()) return;
   std::vector<IndexRecord> writes = std::exchange(replica.deferred_writes, {});
-  SortByPage(writes);
-  replica.index.Write(writes, replica.layers, freed);
+  const size_t tail_count = std::min<size_t>(writes.size(), CountUnacknowledgedBlocks(replica));
+  const std::vector<IndexRecord> tail(writes.end() - static_cast<ptrdiff_t>(tail_count),
+                                      writes.end());
+  writes.resize(writes.size() - tail_count);
+  if (!writes.empty()) {
+    SortByPage(writes);
+    replica.index.Write(writes, replica.layers, freed);
+  }
+  FreeQueue replaced;
+  for (const IndexRecord& record : tail)
+    replica.index.Write({&record, 1}, replica.layers, replaced);
+  replica.replaced_blocks.AddLocations(replaced, replica.progress.last, freed);
 }
 
 void StoreState::ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records,
@@ -195,6 +271,7 @@ void StoreState::ClearReplica(Replica& replica, FreeQueue& freed) {
   replica.progress = {};
   replica.layers = {};
   replica.changes.clear();
+  replica.replaced_blocks.ReleaseAll(freed);
   replica.is_deleted = true;
   replica.leaves.ClearSummaries();
   ApplyToIndex({RecordType::kDeleteReplica, {0, kSegmentBlockLimit}}, {}, replica, freed);
@@ -213,7 +290,10 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
     case RecordType::kInstall:
       return ApplyInstall(reader.Read<BlockRange>(), reader, replica, freed);
     case RecordType::kSetProgress: {
-      replica.progress = ReadProgress(reader);
+      const ReplicaProgress progress = ReadProgress(reader);
+      if (progress.IsComplete() != replica.progress.IsComplete())
+        ApplyDeferredWrites(replica, freed);
+      replica.progress = progress;
       const uint64_t kept_count = std::min(reader.Read<uint64_t>(), replica.changes.size());
       replica.changes.erase(replica.changes.begin(), replica.changes.end() - kept_count);
       return true;
@@ -242,6 +322,9 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
       return true;
     case RecordType::kPagesImage:
       return replica.index.DecodePages(reader, freed);
+    case RecordType::kReplacedImage:
+      ApplyReplacedImage(reader, replica, freed);
+      return true;
     case RecordType::kClearReplica:
       ClearReplica(replica, freed);
       return true;
@@ -274,7 +357,7 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
       written_records_.push_back(
           {static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
     }
-    ApplyToIndex({type, blocks, {stamp.layer}}, written_records_, replica, freed);
+    ApplyToIndex({type, blocks, {stamp.layer}}, written_records_, replica, replaced_);
   }
   replica.progress.last = stamp.version;
   replica.progress.acknowledged = stamp.acknowledged;

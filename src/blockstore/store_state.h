@@ -10,6 +10,7 @@
 #include "blockstore/index/leaf_directory.h"
 #include "blockstore/index/location_set.h"
 #include "blockstore/log/log_records.h"
+#include "blockstore/space/replaced_blocks.h"
 
 namespace petal::blockstore {
 
@@ -22,6 +23,7 @@ struct Replica {
   // The replica counts as absent, and remains only until its leaves have released their data.
   bool is_deleted = false;
   std::vector<IndexRecord> deferred_writes;  // Only during recovery; not in `index` yet.
+  ReplacedBlocks replaced_blocks;
 
   // Includes the blocks that pending mutations will free.
   uint64_t GetDataBlockCount() const {
@@ -74,9 +76,17 @@ class StoreState {
   void BeginReplay() { is_replaying_ = true; }
   void FinishReplay(size_t thread_count);
 
+  // After a replay, takes the locations of all ReplacedBlocks from `free_space`.
+  void ReserveReplacedBlocks(FreeSpaceMap& free_space);
+  // Frees those from batches below `batch_number_limit`.
+  void FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space);
+
  private:
   void AddToTotals(SegmentId segment, const Replica& replica, int sign);
   static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
+  // Moves `replaced_` to the ReplacedBlocks of `replica` or to `freed`.
+  void RetainReplacedBlocks(Replica& replica, FreeQueue& freed);
+  void ApplyReplacedImage(ByteReader& reader, Replica& replica, FreeQueue& freed);
   void ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed);
   void ApplyRelocation(std::span<const IndexRecord> records, Replica& replica, FreeQueue& freed);
   void ClearReplica(Replica& replica, FreeQueue& freed);
@@ -98,6 +108,8 @@ class StoreState {
   uint64_t image_size_ = 0;
   uint64_t change_count_ = 0;
   uint64_t unpaged_memory_size_ = 0;
+  uint64_t replaced_block_count_ = 0;
+  FreeQueue replaced_;  // What the present record has replaced; otherwise empty.
   bool is_replaying_ = false;
   std::vector<IndexRecord> written_records_;  // Reused by each write.
 };

@@ -136,9 +136,21 @@ void Checkpointer::SavePages() {
   checkpoint_.next_page_index =
       state_.GetReplica(checkpoint_.segment)
           .index.EncodePages(checkpoint_.next_page_index, image_record_size_, record_);
-  if (checkpoint_.next_page_index == kPageIndexLimit) {
-    checkpoint_.phase = CheckpointPhase::kNextReplica;
-  }
+  AppendImage();
+  if (checkpoint_.next_page_index != kPageIndexLimit) return;
+  checkpoint_.phase = CheckpointPhase::kNextReplica;
+  SaveReplacedBlocks();
+}
+
+void Checkpointer::SaveReplacedBlocks() {
+  const auto& entries = state_.GetReplica(checkpoint_.segment).replaced_blocks.GetEntries();
+  // The LogReservation does not cover this record.
+  if (entries.empty() || log_.GetFormatVersion() < kMaxFormatVersion ||
+      log_.GetOverflowBlockCount() != 0)
+    return;
+  BeginRecord(record_, RecordType::kReplacedImage, checkpoint_.segment);
+  AppendStamp(record_, {entries.back().version});
+  for (const ReplacedBlocks::Entry& entry : entries) AppendValues(record_, entry.location);
   AppendImage();
 }
 

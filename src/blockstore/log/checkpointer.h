@@ -38,6 +38,7 @@ class Checkpointer {
   void SaveChanges();
   void SaveLeaves();
   void SavePages();
+  void SaveReplacedBlocks();
   // Ends the checkpoint after the last one.
   void SaveLocations();
   void AppendImage();

@@ -32,6 +32,7 @@ enum class RecordType : uint32_t {
   kLeavesImage = 23,     // uint8_t is_deleted, and see LeafDirectory::EncodeImage.
   kLocationsImage = 24,  // See LocationSet::EncodeChunk.
   kFreeOrphans = 25,     // LocationChanges.
+  kReplacedImage = 26,   // WriteStamp, and the Locations of the ReplacedBlocks.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.
@@ -47,7 +48,8 @@ struct RecordHeader {
 
   bool IsImage() const {
     return (type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage) ||
-           type == RecordType::kLeavesImage || type == RecordType::kLocationsImage;
+           type == RecordType::kLeavesImage || type == RecordType::kLocationsImage ||
+           type == RecordType::kReplacedImage;
   }
 };
 

@@ -69,6 +69,7 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
+  uint32_t GetFormatVersion() const { return superblock_.version; }
   // Raises the superblocks to `version` with the open batch, unless they have reached it.
   void UpgradeFormat(uint32_t version = kFormatVersion);
   // Writes the copy at `location` with the open batch or its confirmation.

@@ -316,6 +316,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   }
   store->free_space = *std::move(free_space);
   ReserveParityTable(*store);
+  store->state.ReserveReplacedBlocks(store->free_space);
   co_return store;
 }
 

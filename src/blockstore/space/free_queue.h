@@ -13,6 +13,7 @@ class FreeQueue {
  public:
   // Sets the batch that later additions belong to.
   void SetBatchNumber(uint64_t batch_number) { batch_number_ = batch_number; }
+  uint64_t GetBatchNumber() const { return batch_number_; }
 
   void Add(IndexEntry entry) {
     if (groups_.empty() || groups_.back().batch_number != batch_number_ ||

@@ -25,7 +25,7 @@ uint64_t GetBlockLimit(uint64_t capacity_block_count, double fill) {
 }  // namespace
 
 SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
-                           const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+                           StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
                            const BlockReader& reader, IndexPager& pager, uint64_t max_pending_bytes)
     : loop_(loop),
       state_(state),
@@ -242,6 +242,8 @@ bool SpaceManager::ReleaseLocations(uint64_t block_count) {
   while (free_space_.GetFreeCount() < target_count &&
          free_queue_.ReleaseOldestGroup(batch_number_limit, free_space_)) {
   }
+  if (free_space_.GetFreeCount() < block_count)
+    state_.FreeReplacedBlocks(batch_number_limit, free_space_);
   return free_space_.GetFreeCount() >= block_count;
 }
 

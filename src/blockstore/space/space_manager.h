@@ -22,7 +22,7 @@ inline uint64_t CountOverwriteReserve(uint64_t data_block_count) {
 class SpaceManager {
  public:
   SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
-               const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+               StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
                const BlockReader& reader, IndexPager& pager, uint64_t max_pending_bytes);
 
   // Appends the free `extent` to the data area.
@@ -92,7 +92,7 @@ class SpaceManager {
   bool ReleaseLocations(uint64_t block_count);
 
   EventLoop& loop_;
-  const StoreState& state_;
+  StoreState& state_;
   FreeSpaceMap& free_space_;
   LogWriter& log_;
   const BlockReader& reader_;

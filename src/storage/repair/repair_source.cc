@@ -51,6 +51,18 @@ bool IsOnRun(const Replica& replica, Version version) {
          IsOnHistory(progress, replica.GetChanges(), version);
 }
 
+Task<CallResult> ReadReplacedRecords(LocalStore& store, const pb::FetchRecords& request) {
+  PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                            DecodeRecordFields(request.replaced_records()));
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  store.GetBlocks().ReadReplacedRecords(Decode(request.segment()), std::move(damaged),
+                                        read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(RecordSet records, co_await read);
+  pb::Response response;
+  EncodeRecords(std::move(records), *response.mutable_records());
+  co_return response;
+}
+
 }  // namespace
 
 CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& request) {
@@ -121,6 +133,10 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;
   BlockStore& blocks = store.GetBlocks();
   EventLoop& loop = store.GetContext().node.loop;
+  if (request.has_replaced_records()) {
+    CallResult result = co_await ReadReplacedRecords(store, request);
+    co_return responder.Send(std::move(result));
+  }
   const Status loaded = co_await LoadIndexPrefix(loop, blocks, segment, ranges);
   if (!loaded.ok()) co_return responder.Send(loaded);
   RepairBudget& budget = store.GetRepairBudget();

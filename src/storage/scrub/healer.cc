@@ -53,6 +53,31 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
+// An abandoned write may have replaced the last intact copy, on this store or on a replica that has
+// not synced since.
+Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
+  co_return co_await RestoreBatch(store, segment, records, damaged);
+}
+
+Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& source,
+                                    SegmentId segment, std::vector<BlockRecord>& damaged) {
+  pb::Request request;
+  pb::FetchRecords& fetch = *request.mutable_fetch_records();
+  fetch.set_store(source.store);
+  *fetch.mutable_segment() = Encode(segment);
+  const std::vector<BlockRange> ranges(1, {damaged.front().block, damaged.front().block + 1});
+  *fetch.mutable_ranges() = Encode(ranges);
+  EncodeRecords({.records = damaged}, *fetch.mutable_replaced_records());
+  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
+                            co_await CallSource(store, source, segment, std::move(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, DecodeRecords(*response.mutable_records()));
+  co_return co_await RestoreBatch(store, segment, records, damaged);
+}
+
 }  // namespace
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
@@ -72,6 +97,9 @@ Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, S
     has_read_error = has_read_error || batch.records.has_read_error;
     ranges = ClipRanges(ranges, {batch.ranges.back().end, kSegmentBlockLimit});
   }
+  if (!damaged.empty()) {
+    PETAL_CO_RETURN_IF_ERROR(co_await RestoreReplacedRecords(store, source, segment, damaged));
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
   co_return has_read_error;
 }
@@ -84,6 +112,10 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
                  view.id.disk, view.id.index, records.front().block);
   }
   const size_t damaged_count = records.size();
+  if (!records.empty()) {
+    const Status status = co_await RestoreOwnReplacedRecords(store, view.id, records);
+    if (!status.ok()) failures.has_read_error = true;
+  }
   // Offline replicas come last, because asking them usually ends in a timeout.
   for (const bool is_in_write_set : {true, false}) {
     for (const ReplicaEntry& entry : view.config.replicas) {
