@@ -22,7 +22,8 @@ StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
       request.copy_count() != 0 ? request.copy_count() : context.node.cluster.default_copy_count;
   PETAL_RETURN_IF_ERROR(ValidateCopyCount(context.state, copy_count, ChooseSlotCount(request)));
   if (request.ring_of().empty()) {
-    const uint32_t slot_count = ChooseSlotCountForCluster(context.state, request, copy_count);
+    const uint32_t slot_count =
+        ChooseSlotCountForCluster(context.state, context.placement, request, copy_count);
     return PlaceDisk(context.placement, disk, slot_count, copy_count);
   }
   PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));

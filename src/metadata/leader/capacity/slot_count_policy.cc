@@ -14,7 +14,7 @@ constexpr uint64_t kMaxExtraSlotsPerStore = 64;
 
 }  // namespace
 
-uint32_t ChooseSlotCountForCluster(const GlobalState& state,
+uint32_t ChooseSlotCountForCluster(const GlobalState& state, const PlacementInput& placement,
                                    const pb::AdminRequest::CreateDisk& request,
                                    uint32_t copy_count) {
   uint32_t slot_count = ChooseSlotCount(request);
@@ -31,9 +31,9 @@ uint32_t ChooseSlotCountForCluster(const GlobalState& state,
     return capacity.SubtractSlotSlack({size}) < capacity.usable_bytes;
   };
   uint64_t used_count = 0;
-  for (const auto& [store, count] : state.placement.store_slot_counts) used_count += count;
+  for (const auto& [store, count] : placement.store_slot_counts) used_count += count;
   const uint64_t max_count =
-      kDefaultSlotCount * state.disks.size() + kMaxExtraSlotsPerStore * state.stores.size();
+      kDefaultSlotCount * placement.disks.size() + kMaxExtraSlotsPerStore * state.stores.size();
   while (slot_count < kMaxSlotCount && used_count + uint64_t{2} * slot_count <= max_count &&
          lowers_capacity()) {
     slot_count *= 2;
