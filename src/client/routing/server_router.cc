@@ -23,6 +23,15 @@ bool IsUsable(const std::shared_ptr<Channel>& channel) {
   return channel && channel->IsOpen() && channel->IsEstablished();
 }
 
+// Returns nothing if a padded ping gets no answer within kConnectTimeout.
+Task<std::optional<Duration>> MeasureRoundTrip(EventLoop& loop, std::shared_ptr<Channel> channel) {
+  const Time start_time = loop.GetTime();
+  const pb::Request test = MakePing(kPathTestBytes);
+  const CallResult result = co_await channel->Call(test, kConnectTimeout);
+  if (!result.ok()) co_return std::nullopt;
+  co_return loop.GetTime() - start_time;
+}
+
 }  // namespace
 
 struct ServerRouter::Search {
@@ -205,9 +214,17 @@ Task<> ServerRouter::RestoreDirectPath(ServerLink& link) {
     co_await Sleep(node_.loop, kDirectRetryInterval);
     if (link.GetConnectionNumber() != relayed_connection) co_return;
     direct.Renew(node_, link.GetAddress());
-    const pb::Request test = MakePing(kPathTestBytes);
-    const CallResult result = co_await direct.GetChannel()->Call(test, kConnectTimeout);
-    if (result.ok() && IsUsable(direct.GetChannel()) &&
+    // The first round trip includes the handshake.
+    std::optional<Duration> direct_time =
+        co_await MeasureRoundTrip(node_.loop, direct.GetChannel());
+    if (!direct_time || link.GetConnectionNumber() != relayed_connection) continue;
+    const std::optional<Duration> relayed_time =
+        co_await MeasureRoundTrip(node_.loop, link.GetChannel());
+    direct_time = co_await MeasureRoundTrip(node_.loop, direct.GetChannel());
+    // On a slower direct route, requests would wait until another search had found the relay again.
+    const Duration max_time =
+        relayed_time.value_or(kConnectTimeout) + node_.GetTiming().suspicion_timeout;
+    if (direct_time && *direct_time <= max_time && IsUsable(direct.GetChannel()) &&
         link.GetConnectionNumber() == relayed_connection) {
       MarkCovered("client.direct_path_restored");
       co_return link.ReplaceChannel(direct.GetChannel(), /*is_relayed=*/false);

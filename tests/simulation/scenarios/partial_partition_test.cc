@@ -22,6 +22,20 @@ TEST_F(PartialPartitionTest, RelayReplacesASilentLinkWithoutABypass) {
   EXPECT_EQ(CountEvents(" is bypassed"), 0);
 }
 
+TEST_F(PartialPartitionTest, GatewayKeepsItsRelayWhileTheDirectLinkIsSlower) {
+  StartLoad(/*requests_per_second=*/200);
+  network_.SetLinkLatency("gateway-0", "storage-0", 150ms);
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(HasReached("client.replace_connection"));
+  GetLoad().ResetLatencies();
+  simulation_.RunFor(12s);
+  EXPECT_LT(GetLoad().GetWorstLatencyMs(), 30);
+  EXPECT_FALSE(HasReached("client.direct_path_restored"));
+  network_.SetLinkLatency("gateway-0", "storage-0", network_.GetOptions().min_latency);
+  EXPECT_LT(MeasureStallMs(6s), 30);
+  EXPECT_TRUE(HasReached("client.direct_path_restored"));
+}
+
 TEST_F(PartialPartitionTest, SearchForADeadServerEndsAfterALateFailover) {
   StartLoad(/*requests_per_second=*/200);
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
