@@ -137,7 +137,8 @@ def test_reads_use_all_three_replicas(new_cluster: LocalCluster) -> None:
         return [sum_metric(new_cluster, server, "petal_storage_requests_total", operation="read")
                 for server in new_cluster.list_nodes("storage")]
 
-    # The gateway avoids a replica for as long as it is slow, as on a loaded machine.
+    # A server that the machine delays for some tens of milliseconds reports a higher load, and
+    # ReadBalancer lowers its share for longer than one series of reads takes.
     def are_reads_spread() -> bool:
         initial_counts = count_reads()
         assert all(has_pattern(uri, seed=1, length=4096) for _ in range(900))

@@ -235,5 +235,25 @@ TEST_F(MassFailureTest, RemirroringIsHeldForOnlyAnHour) {
   ASSERT_OK(cluster_.WaitUntilHealthy(kExpulsionTimeout));
 }
 
+class ExtraSlotTest : public Scenario {
+ protected:
+  ExtraSlotTest() : Scenario({.storage_count = 12}) {}
+};
+
+TEST_F(ExtraSlotTest, DisksThatAreCreatedTogetherShareTheLimit) {
+  constexpr uint64_t kDiskCount = 20;
+  for (uint64_t index = 0; index < kDiskCount; ++index) {
+    const std::string fields = fmt::format("name: 'thin{}' size_bytes: {}", index, kTiB);
+    // The command continues after the timeout.
+    cluster_.CallAdmin("create_disk", fields, /*timeout=*/0s).IgnoreError();
+  }
+  simulation_.RunFor(2s);
+  const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
+  ASSERT_EQ(status.disk_count(), kDiskCount + 1);
+  const uint64_t default_count = 32 * status.disk_count();
+  EXPECT_GT(status.segment_count(), default_count);
+  EXPECT_LE(status.segment_count(), default_count + uint64_t{64} * status.device_count());
+}
+
 }  // namespace
 }  // namespace petal
