@@ -6,7 +6,6 @@
 
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
-#include "client/load_meter.h"
 #include "client/routing/link_monitor.h"
 #include "client/routing/second_server_watch.h"
 #include "protocol/node.h"
@@ -70,11 +69,6 @@ class ClientContext {
     GetLoop().SetPollingDeadline(polling_deadline_);
   }
   bool IsPolling(Time now) const { return now < polling_deadline_; }
-  // Call it when a request of any disk completes.
-  void RecordRequest(Time now, Duration latency) {
-    if (allows_polling_ && load_meter_.RecordRequest(now, latency))
-      GetLoop().SetPollingDeadline(now + LoadMeter::kSampleInterval + 1ms);
-  }
 
   SecondServerWatch& GetSecondServerWatch() { return second_server_watch_; }
   ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
@@ -97,7 +91,6 @@ class ClientContext {
   const bool shifts_reads_;
   const bool allows_polling_;
   HedgePolicy hedge_policy_;
-  LoadMeter load_meter_;
   uint64_t read_count_ = 0;
   Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;

@@ -19,7 +19,6 @@ void RequestPool::Recycle(Request& request) {
   serial_io_.EndRequest(now);
   if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxThinkTime);
   const Duration latency = now - request.start_time;
-  context_.RecordRequest(now, latency);
   if (request.kind == Request::Kind::kRead) statistics_.reads.Record(latency, request.length);
   if (request.kind == Request::Kind::kWrite) statistics_.writes.Record(latency, request.length);
   if (request.kind == Request::Kind::kZero) statistics_.zeroes.Record(latency, request.length);

@@ -13,33 +13,12 @@ namespace {
 
 constexpr uint32_t kMaxWorkersPerLoop = 4;
 constexpr uint32_t kCoresPerWorker = 4;
-constexpr Duration kSampleInterval = 10ms;
 // A sample starts only after this much traffic, so that an idle loop has no timer.
 constexpr uint64_t kBytesBetweenSamples = 4 * kMiB;
-constexpr int kMinContraryCount = 3;
-constexpr double kMinSaturatedCpuShare = 0.8;
-// A loop with shorter iterations is busy with wake-ups, and would take more load in larger batches.
-constexpr double kMinSaturatedIterationBytes = 256 * kKiB;
-// Below this fraction of the rate at its saturation, a loop needs no workers.
-constexpr double kMinOffloadedRateShare = 0.75;
 // Each move stops the loop for up to about 100 µs.
 constexpr int kMaxMovesPerSample = 16;
 
 }  // namespace
-
-bool OffloadPolicy::UpdateDecision(const LoopLoad& load) {
-  const bool is_contrary =
-      uses_workers_ ? load.bytes_per_second < kMinOffloadedRateShare * saturated_bytes_per_second_
-                    : load.cpu_share >= kMinSaturatedCpuShare &&
-                          load.bytes_per_iteration >= kMinSaturatedIterationBytes;
-  contrary_count_ = is_contrary ? contrary_count_ + 1 : 0;
-  if (contrary_count_ == kMinContraryCount) {
-    contrary_count_ = 0;
-    uses_workers_ = !uses_workers_;
-    saturated_bytes_per_second_ = load.bytes_per_second;
-  }
-  return uses_workers_;
-}
 
 class StreamBalancer::BalancedStream final : public MovableStream {
  public:
@@ -80,7 +59,8 @@ void StreamBalancer::RecordTransfer(size_t length) {
 
 void StreamBalancer::StartSample() {
   transferred_bytes_ = 0;
-  sample_timer_.Start(kSampleInterval, [this, start = ReadCounters()] { FinishSample(start); });
+  sample_timer_.Start(OffloadPolicy::kSampleInterval,
+                      [this, start = ReadCounters()] { FinishSample(start); });
 }
 
 void StreamBalancer::FinishSample(const Counters& start) {
@@ -88,10 +68,10 @@ void StreamBalancer::FinishSample(const Counters& start) {
   const double seconds = ToSeconds(end.time - start.time);
   const auto byte_count = static_cast<double>(transferred_bytes_);
   const auto iteration_count = static_cast<double>(end.iteration_count - start.iteration_count + 1);
-  const bool uses_workers =
-      policy_.UpdateDecision({.bytes_per_second = byte_count / seconds,
-                              .cpu_share = ToSeconds(end.cpu_time - start.cpu_time) / seconds,
-                              .bytes_per_iteration = byte_count / iteration_count});
+  const bool uses_workers = policy_.UpdateDecision(
+      end.time, {.bytes_per_second = byte_count / seconds,
+                 .cpu_share = ToSeconds(end.cpu_time - start.cpu_time) / seconds,
+                 .bytes_per_iteration = byte_count / iteration_count});
   if (uses_workers) StartWorkers();
   if (MoveStreams(uses_workers && !workers_.empty()) || uses_workers) StartSample();
 }

@@ -5,30 +5,9 @@
 #include <vector>
 
 #include "runtime/workers/movable_stream.h"
+#include "runtime/workers/offload_policy.h"
 
 namespace petal {
-
-// What an event loop has done in one sampling interval.
-struct LoopLoad {
-  double bytes_per_second = 0;
-  // The fraction of the interval in which its thread ran.
-  double cpu_share = 0;
-  // Of the iterations that had events.
-  double bytes_per_iteration = 0;
-};
-
-// Decides from a series of samples whether a loop's streams should run on workers.
-class OffloadPolicy {
- public:
-  bool UpdateDecision(const LoopLoad& load);
-
- private:
-  bool uses_workers_ = false;
-  // Consecutive samples that contradict the decision.
-  int contrary_count_ = 0;
-  // What the loop transferred by itself when it was saturated.
-  double saturated_bytes_per_second_ = 0;
-};
 
 // Moves the busy streams of one event loop to workers while the loop is saturated, and back
 // afterwards. It starts the workers when it first needs them. See journal/worker-pool.md.
