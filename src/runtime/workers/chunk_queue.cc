@@ -31,19 +31,24 @@ void ChunkPool::RecycleChunk(Chunk chunk) {
 void ChunkQueue::AppendBytes(ChunkPool& pool, ByteSpan data) {
   size_ += data.size();
   while (!data.empty()) {
-    if (chunks_.empty() || chunks_.back().size() == ChunkPool::kChunkBytes)
-      chunks_.push_back(pool.AllocateChunk());
-    Chunk& chunk = chunks_.back();
+    if (parts_.empty() || parts_.back().chunk.size() % ChunkPool::kChunkBytes == 0)
+      parts_.push_back({pool.AllocateChunk()});
+    Chunk& chunk = parts_.back().chunk;
     const ByteSpan part = data.first(std::min(data.size(), ChunkPool::kChunkBytes - chunk.size()));
     chunk.insert(chunk.end(), part.begin(), part.end());
     data = data.subspan(part.size());
   }
 }
 
+void ChunkQueue::AppendReference(ByteSpan data) {
+  size_ += data.size();
+  if (!data.empty()) parts_.push_back({.reference = data});
+}
+
 void ChunkQueue::AppendQueue(ChunkQueue other) {
   size_ += other.size_;
-  if (chunks_.empty()) return chunks_.swap(other.chunks_);
-  std::ranges::move(other.chunks_, std::back_inserter(chunks_));
+  if (parts_.empty()) return parts_.swap(other.parts_);
+  std::ranges::move(other.parts_, std::back_inserter(parts_));
 }
 
 }  // namespace petal

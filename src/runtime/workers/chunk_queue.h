@@ -28,20 +28,28 @@ class ChunkQueue {
  public:
   size_t GetSize() const { return size_; }
   void AppendBytes(ChunkPool& pool, ByteSpan data);
+  // `data` must stay valid until it is consumed.
+  void AppendReference(ByteSpan data);
   // Copies no bytes.
   void AppendQueue(ChunkQueue other);
 
   // Calls function(bytes) for each chunk of `queue`, and recycles it.
   template <typename Function>
   static void ConsumeChunks(ChunkQueue queue, ChunkPool& pool, Function function) {
-    for (Chunk& chunk : queue.chunks_) {
-      function(ByteSpan(chunk));
-      pool.RecycleChunk(std::move(chunk));
+    for (auto& [chunk, reference] : queue.parts_) {
+      function(reference.empty() ? ByteSpan(chunk) : reference);
+      if (reference.empty()) pool.RecycleChunk(std::move(chunk));
     }
   }
 
  private:
-  std::vector<Chunk> chunks_;
+  // One of the two is empty.
+  struct Part {
+    Chunk chunk;
+    ByteSpan reference;
+  };
+
+  std::vector<Part> parts_;
   size_t size_ = 0;
 };
 

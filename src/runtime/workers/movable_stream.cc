@@ -69,10 +69,11 @@ void MovableStream::Write(ByteSpan data) {
 }
 
 void MovableStream::WriteBuffer(BufferPool::Buffer buffer, size_t size) {
-  if (!local_) return Write({buffer.get(), size});
   RecordTransfer(size);
   has_unreported_drain_ = true;
-  local_->WriteBuffer(std::move(buffer), size);
+  if (local_) return local_->WriteBuffer(std::move(buffer), size);
+  if (remote_) remote_->WriteBuffer(std::move(buffer), size);
+  RequestProgress();
 }
 
 size_t MovableStream::GetQueuedBytes() const {

@@ -36,6 +36,7 @@ StatusOr<StreamState> RemoteStream::Stop() {
     stream_->ReleaseSocket();
     stream_.reset();
   });
+  referenced_buffers_.clear();
   return state;
 }
 
@@ -45,7 +46,21 @@ void RemoteStream::Write(ByteSpan data) {
   if (unflushed_output_.GetSize() >= 2 * ChunkPool::kChunkBytes) Flush();
 }
 
+void RemoteStream::WriteBuffer(BufferPool::Buffer buffer, size_t size) {
+  if (size < 2 * ChunkPool::kChunkBytes) return Write({buffer.get(), size});
+  written_bytes_ += static_cast<int64_t>(size);
+  unflushed_output_.AppendReference({buffer.get(), size});
+  referenced_buffers_.emplace_back(written_bytes_, std::move(buffer));
+  Flush();
+}
+
+void RemoteStream::ReleaseForwardedBuffers() {
+  while (!referenced_buffers_.empty() && referenced_buffers_.front().first <= forwarded_bytes_)
+    referenced_buffers_.pop_front();
+}
+
 void RemoteStream::Flush() {
+  ReleaseForwardedBuffers();
   {
     const SpinLock lock(is_locked_);
     output_.AppendQueue(std::exchange(unflushed_output_, {}));
@@ -74,9 +89,10 @@ void RemoteStream::ForwardOutput() {
     is_input_full = input_.GetSize() >= kMaxInputBytes;
   }
   stream_->SetReadingPaused(is_input_full || has_ended_);
-  forwarded_bytes_ += static_cast<int64_t>(output.GetSize());
+  const auto output_size = static_cast<int64_t>(output.GetSize());
   ChunkQueue::ConsumeChunks(std::move(output), context_.chunks,
                             [this](ByteSpan data) { stream_->Write(data); });
+  forwarded_bytes_ += output_size;
   PublishSentBytes();
   ExtendPolling(worker_.GetLoop());
 }
@@ -128,6 +144,7 @@ void RemoteStream::NotifyHome() {
     if (self->is_stopped_) return;
     self->is_home_notified_ = false;
     ExtendPolling(self->context_.home_loop);
+    self->ReleaseForwardedBuffers();
     self->on_event_();
   });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -44,6 +45,8 @@ class RemoteStream final : public std::enable_shared_from_this<RemoteStream>,
 
   // The worker gets `data` at the next Flush or Stop.
   void Write(ByteSpan data);
+  // As Stream::WriteBuffer.
+  void WriteBuffer(BufferPool::Buffer buffer, size_t size);
   void Flush();
   // At least Stream::GetQueuedBytes. Progress short of a drained queue shows after a Flush.
   size_t GetQueuedBytes() const { return written_bytes_ - sent_bytes_.load(); }
@@ -54,6 +57,8 @@ class RemoteStream final : public std::enable_shared_from_this<RemoteStream>,
   bool IsClosed() const { return is_closed_; }
 
  private:
+  void ReleaseForwardedBuffers();
+
   // These run on the worker.
   size_t OnData(ByteSpan data) override;
   void OnInputEnded() override;
@@ -71,6 +76,8 @@ class RemoteStream final : public std::enable_shared_from_this<RemoteStream>,
   bool is_stopped_ = false;
   ChunkQueue unflushed_output_;
   int64_t written_bytes_ = 0;
+  // The worker reads each until `forwarded_bytes_` reaches its number.
+  std::deque<std::pair<int64_t, BufferPool::Buffer>> referenced_buffers_;
 
   // Of both threads. The lock guards the two queues.
   alignas(64) std::atomic_flag is_locked_;
@@ -82,10 +89,10 @@ class RemoteStream final : public std::enable_shared_from_this<RemoteStream>,
   std::atomic<bool> is_worker_notified_ = false;
   // The overhead of queued TLS records is subtracted from it.
   alignas(64) std::atomic<int64_t> sent_bytes_ = 0;
+  std::atomic<int64_t> forwarded_bytes_ = 0;
 
   // Of the worker.
   alignas(64) std::unique_ptr<Stream> stream_;
-  int64_t forwarded_bytes_ = 0;
   Status close_status_;
 };
 

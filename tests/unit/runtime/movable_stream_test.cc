@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "runtime/tls/tls_network.h"
+#include "runtime/uring/ring.h"
 #include "support/uring_fixture.h"
 
 namespace petal {
@@ -70,6 +71,24 @@ TEST_P(MovableStreamTest, LosesAndRepeatsNoByteThroughMovesAndPauses) {
   EXPECT_TRUE(client->received == data);
   EXPECT_GT(move_count, 20);
   EXPECT_EQ(movable->GetPeerIdentity() != nullptr, GetParam());
+}
+
+TEST_P(MovableStreamTest, ReusesNoBufferBeforeTheWorkerHasReadIt) {
+  constexpr size_t kBufferBytes = 200'000;
+  size_t offset = 0;
+  RunUntil([&] {
+    if (offset < data.size()) {
+      if (offset % (8 * kBufferBytes) == 0) movable->MoveHome();
+      MoveToWorker();
+      movable->Write(AsBytes(data).subspan(offset, 1));
+      BufferPool::Buffer buffer = loop->GetRing().GetBufferPool().Allocate(kBufferBytes);
+      std::copy_n(&data[offset + 1], kBufferBytes - 1, buffer.get());
+      movable->WriteBuffer(std::move(buffer), kBufferBytes - 1);
+      offset += kBufferBytes;
+    }
+    return client->received.size() >= data.size();
+  });
+  EXPECT_TRUE(client->received == data);
 }
 
 TEST_P(MovableStreamTest, PausedStreamAppliesBackpressureAndResumes) {
