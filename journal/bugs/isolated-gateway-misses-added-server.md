@@ -34,4 +34,9 @@ Compare each case with the run in which no server is added, and the metadata ser
 
 So the gateway acts the same in both runs. The simulator's checker exempts these two cases and no other.
 
-**Tests.** The last eight of `SoleCopyTest`.
+## Left open
+
+An announcement passes a metadata server, the last server, or both in that order. Any other chain of nodes without a leader, such as a metadata server and a second gateway,
+carries nothing, and the checker does not exempt it. Flooding would cover that, but would run on all nodes of a large cluster whenever it has no leader.
+
+**Tests.** `SoleCopyTest`, from `IsolatedGatewayUsesAnAddedServerThatItReaches` on.

@@ -2,6 +2,7 @@
 // server.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/channel.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -303,6 +304,23 @@ TEST_P(SoleCopyTest, SecondGatewayCarriesTheTunnelOfTheLastServer) {
   network_.UnblockLink("gateway-1", left_->GetName());
   network_.UnblockLink(left_->GetName(), "gateway-1");
   AddServersWithoutLinkToLastServer(3);
+}
+
+// The only path leads through a metadata server, gateway-1 and the last server.
+TEST_P(SoleCopyTest, KnownBugGatewayWithoutALeaderPassesNoAnnouncementOn) {
+  const SimulatedNode& follower = CutLastServerAndFollowerFromLeader();
+  network_.Heal();
+  cluster_.SplitNetwork({&GetGateway(0), &GetGateway(1), left_, &follower});
+  network_.Partition({follower.GetName()}, {"gateway-0", left_->GetName()});
+  network_.Partition({"storage-2"}, {"gateway-1", left_->GetName()});
+  cluster_.AddStorageNode();
+  simulation_.RunFor(20s);
+  const bool is_contacted = network_.CountConnections("gateway-0", "storage-2") != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_contacted), "is_contacted");
+  network_.Heal();
+  simulation_.RunFor(2s);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(RunRequest({GetParam()}));
 }
 
 // See journal/bugs/isolated-gateway-misses-added-server.md.
