@@ -54,6 +54,16 @@ def test_compressed_files_are_refused_with_their_command(cluster, raw_path):
     assert read_disk(cluster, "vm").startswith(path.read_bytes())
 
 
+def test_encrypted_files_are_refused_with_their_command(cluster, raw_path):
+    path = raw_path.with_suffix(".img")
+    run_checked("openssl", "enc", "-aes256", "-pbkdf2", "-k", "key", "-in", raw_path, "-out", path)
+    check_refusal(cluster, path, "`openssl enc -d`")
+    # qemu-img takes seconds to derive a key, so this writes only the signature and version.
+    for version in (1, 2):
+        path.write_bytes((b"LUKS\xba\xbe" + struct.pack(">H", version)).ljust(KIB, b"\0") + DATA)
+        check_refusal(cluster, path, "the LUKS format")
+
+
 def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_path):
     path = raw_path.with_name("a, b:c.img")
     for name, driver, *options in IMAGE_FORMATS:
