@@ -167,6 +167,16 @@ void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
   }
 }
 
+// As the snapshot of a kChangesFlag request, this asks only for a prefix that has no data in any
+// layer. The prefix may be empty, and need not be the longest.
+inline constexpr Layer kEmptyPrefixQuery = kTopLayer;
+
+// Returns the end of that prefix of `blocks`.
+inline uint64_t GetEmptyPrefixEnd(ByteSpan payload, BlockRange blocks) {
+  if (payload.size() != sizeof(IoExtent)) return blocks.begin;
+  return std::clamp(LoadStruct<IoExtent>(payload).blocks.end, blocks.begin, blocks.end);
+}
+
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
 inline constexpr uint64_t kMaxWhiteoutBlocks = 1024;

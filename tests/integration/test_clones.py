@@ -278,3 +278,18 @@ def test_flatten_without_space_keeps_the_parent_and_resumes(new_cluster):
         handle.trim(GIB, 0)
     cluster.run("disk", "flatten", "vm")
     assert has_pattern(uri, 0) and has_pattern(uri, 1, PATTERN_LENGTH)
+
+
+def test_flatten_skips_only_the_holes_of_all_ancestors(cluster):
+    """A scan of the holes would exceed the test's timeout."""
+    offsets = {"image": [5000 * GIB, 256 * 1024 * GIB - 1], "middle": [0, 70000 * GIB + 300 * KIB]}
+    cluster.run("disk", "create", "image", "--size", "256T", "--slots", 32)
+    for name, clone in [("image", "middle"), ("middle", "vm")]:
+        with connect_nbd(cluster.attach_disk(name)) as handle:
+            for offset in offsets[name]:
+                handle.pwrite(b"x", offset)
+        cluster.run("snapshot", "create", f"{name}@base")
+        cluster.run("disk", "clone", f"{name}@base", clone)
+    assert cluster.run_json("disk", "flatten", "vm")["parent"] == ""
+    with connect_nbd(cluster.attach_disk("vm")) as handle:
+        assert [handle.pread(1, offset) for offset in sum(offsets.values(), [])] == [b"x"] * 4

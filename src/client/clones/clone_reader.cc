@@ -154,6 +154,7 @@ void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks
                 .blocks = blocks,
                 .layer = read.layer,
                 .on_done = on_done,
+                .base_layer = read.base_layer,
                 .may_be_withdrawn = read.may_be_withdrawn,
                 .is_clone_read = true,
                 .cancellation = assembly});
@@ -206,14 +207,15 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
                                             .blocks = part,
                                             .layer = link_.layer(),
                                             .on_done = begin_part(part),
+                                            .base_layer = assembly->read.base_layer,
                                             .cancellation = assembly});
   }
 }
 
 void CloneReader::ReadForClone(uint32_t segment, SegmentRead read) {
   has_served_clone_ = true;
-  const auto [entry, is_new] =
-      shared_reads_.try_emplace({segment, read.blocks, read.layer, read.operation});
+  const auto [entry, is_new] = shared_reads_.try_emplace(
+      {segment, read.blocks, read.layer, read.base_layer, read.operation});
   const SegmentRead& added = entry->second.emplace_back(std::move(read));
   if (!is_new) return MarkCovered("client.shared_parent_read");
   const auto on_done = [this, segment, position = entry](const Status& status, ByteSpan payload) {
@@ -229,6 +231,7 @@ void CloneReader::ReadForClone(uint32_t segment, SegmentRead read) {
                  .blocks = added.blocks,
                  .layer = added.layer,
                  .on_done = on_done,
+                 .base_layer = added.base_layer,
                  .cancellation = added.cancellation});
 }
 
@@ -239,7 +242,12 @@ void CloneReader::FinishPart(Assembly& assembly, BlockRange blocks, const Status
   const BlockRange all_blocks = assembly.read.blocks;
   std::vector<uint8_t>& buffer = assembly.buffer;
   std::vector<IoExtent> extents;
-  if (assembly.read.operation == IoOperation::kListExtents) {
+  if (assembly.read.base_layer == kEmptyPrefixQuery) {
+    if (!assembly.reads_only_parent &&
+        GetEmptyPrefixEnd(buffer, blocks) < GetEmptyPrefixEnd(payload, blocks)) {
+      payload = buffer;
+    }
+  } else if (assembly.read.operation == IoOperation::kListExtents) {
     if (!buffer.empty()) {
       extents = OverlayExtents(blocks, buffer, payload);
       payload = {reinterpret_cast<const uint8_t*>(extents.data()),

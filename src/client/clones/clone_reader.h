@@ -66,7 +66,7 @@ class CloneReader {
   bool has_served_clone_ = false;
   std::list<AssemblyPointer> assemblies_;
   // The reads that wait for each request of ReadForClone.
-  std::map<std::tuple<uint32_t, BlockRange, Layer, IoOperation>, std::vector<SegmentRead>>
+  std::map<std::tuple<uint32_t, BlockRange, Layer, Layer, IoOperation>, std::vector<SegmentRead>>
       shared_reads_;
 };
 

@@ -66,8 +66,29 @@ Task<Status> Flattener::CopyBlocks(uint64_t block_count) {
               1);
     }
     advance(step.end);
+    if (!stripes.empty()) continue;
+    PETAL_CO_ASSIGN_OR_RETURN(const uint64_t hole_end, co_await FindHoleEnd(block_count));
+    advance(hole_end);
   }
   co_return absl::OkStatus();
+}
+
+Task<StatusOr<uint64_t>> Flattener::FindHoleEnd(uint64_t block_count) {
+  const Geometry geometry(segment_count_);
+  std::vector<std::pair<SegmentBlocks, Future<Payload>>> queries;
+  geometry.ForEachSegment({next_block_, block_count}, [&](uint32_t segment, BlockRange blocks) {
+    const SegmentBlocks part{segment, blocks};
+    queries.emplace_back(part, ReadParent(IoOperation::kListExtents, part, kEmptyPrefixQuery));
+  });
+  uint64_t end = block_count;
+  for (auto& query : queries) {
+    Future<Payload>& answer = query.second;
+    PETAL_CO_ASSIGN_OR_RETURN(const std::vector<uint8_t> payload, co_await answer);
+    const SegmentBlocks part = query.first;
+    end =
+        std::min(end, geometry.GetDiskBlock(part.segment, GetEmptyPrefixEnd(payload, part.blocks)));
+  }
+  co_return end;
 }
 
 Task<StatusOr<std::vector<SegmentBlocks>>> Flattener::ListParentStripes(BlockRange disk_blocks) {
@@ -132,12 +153,16 @@ Task<Status> Flattener::FillBlocks(SegmentBlocks part) {
   co_return absl::OkStatus();
 }
 
-Future<Flattener::Payload> Flattener::ReadParent(IoOperation operation, SegmentBlocks part) {
+Future<Flattener::Payload> Flattener::ReadParent(IoOperation operation, SegmentBlocks part,
+                                                 Layer base_layer) {
   Future<Payload> result(loop_);
   const auto on_done = [set_result = result.GetSetter()](const Status& status, ByteSpan payload) {
     set_result(status.ok() ? Payload(std::vector(payload.begin(), payload.end())) : status);
   };
-  reader_.ReadParent(part.segment, {operation, part.blocks, kTopLayer, on_done});
+  reader_.ReadParent(part.segment, {.operation = operation,
+                                    .blocks = part.blocks,
+                                    .on_done = on_done,
+                                    .base_layer = base_layer});
   return result;
 }
 

@@ -30,11 +30,13 @@ class Flattener {
 
   Task<> Run(uint64_t block_count);
   Task<Status> CopyBlocks(uint64_t block_count);
+  // Returns a block up to which no ancestor has data, from `next_block_` on.
+  Task<StatusOr<uint64_t>> FindHoleEnd(uint64_t block_count);
   // Returns the blocks that enclose the parent's data in each stripe, in the order of the disk.
   Task<StatusOr<std::vector<SegmentBlocks>>> ListParentStripes(BlockRange disk_blocks);
   Task<> RunStripe(SegmentBlocks stripe, StatusCallback on_done);
   Task<Status> FillBlocks(SegmentBlocks part);
-  Future<Payload> ReadParent(IoOperation operation, SegmentBlocks part);
+  Future<Payload> ReadParent(IoOperation operation, SegmentBlocks part, Layer base_layer = 0);
   // Repeats the request until the leader has accepted it.
   Task<> CallLeader(pb::OwnerRequest::Action action, Status error);
 

@@ -8,6 +8,13 @@ namespace petal {
 
 std::string ListLayerChanges(const Replica& replica, const IoRequest& request, Layer base_layer) {
   const BlockStore& blocks = replica.GetStore().GetBlocks();
+  if (base_layer == kEmptyPrefixQuery) {
+    const BlockStore::RangeEnd prefix =
+        blocks.FindRangeEnd(replica.GetId(), blocks.GetIndexPrefix(replica.GetId(), request.blocks),
+                            Tombstones::kHidingData, /*max_record_count=*/0);
+    const uint64_t end = prefix.record_count == 0 ? prefix.end : request.blocks.begin;
+    return std::string(AsStringView(GetStructBytes(IoExtent{.blocks = {end, end}})));
+  }
   std::string payload;
   // Compaction may have moved later records below a deleted layer.
   if (!blocks.GetLayers(replica.GetId()).IsLive(base_layer)) return payload;
