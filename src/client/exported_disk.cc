@@ -35,16 +35,18 @@ std::vector<DiskExtent> BuildChanges(uint64_t offset, uint64_t end, uint64_t bas
                                      ChangeQuery& query) {
   std::vector<BlockRange> changed = std::move(query.zeroed);
   changed.insert(changed.end(), query.written.begin(), query.written.end());
-  if (base_size < end)
-    changed.push_back({DivideRoundingUp(base_size, kBlockSize), DivideRoundingUp(end, kBlockSize)});
   const std::vector<DiskExtent> changes = BuildExtents(offset, end, changed);
   std::vector<DiskExtent> allocations = BuildExtents(offset, end, query.written);
   std::vector<DiskExtent> extents;
   auto allocation = allocations.begin();
   for (const DiskExtent& change : changes) {
     for (uint64_t remaining = change.length; remaining != 0;) {
-      const uint64_t length = std::min(remaining, allocation->length);
-      extents.push_back({length, allocation->is_allocated, /*is_changed=*/change.is_allocated});
+      const bool is_added = offset >= base_size;
+      const uint64_t length =
+          std::min({remaining, allocation->length, (is_added ? end : base_size) - offset});
+      extents.push_back(
+          {length, allocation->is_allocated, /*is_changed=*/change.is_allocated || is_added});
+      offset += length;
       remaining -= length;
       allocation->length -= length;
       if (allocation->length == 0) ++allocation;

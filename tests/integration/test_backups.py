@@ -218,3 +218,23 @@ def test_largest_disk_needs_no_scan_of_its_holes(cluster):
     cluster.run("snapshot", "rollback", "vm@old")
     with open_disk(cluster, "vm") as handle:
         assert [handle.pread(1, offset) for offset in offsets] == [b"\0"] * len(offsets)
+
+
+def test_growth_within_a_partial_last_block(cluster, tmp_path):
+    (tmp_path / "image").write_bytes(b"x" * 4608)
+    for name in ("vm", "copy"):
+        cluster.run("disk", "import", tmp_path / "image", name, "--raw")
+    cluster.run("snapshot", "create", "vm@4608")
+    for old_size, size in [(4608, 5120), (5120, MIB)]:
+        cluster.run("disk", "resize", "vm", "--size", size)
+        cluster.run("snapshot", "create", f"vm@{size}")
+        growth = old_size, size - old_size, "zero"
+        assert list_changes(cluster, f"vm@{size}", old_size) == [growth]
+        bitmap = json.loads(run_checked("nbdinfo", "--json", f"--map=qemu:dirty-bitmap:{old_size}",
+                                        cluster.attach_disk(f"vm@{size}")))
+        assert [(entry["offset"], entry["type"]) for entry in bitmap] == [(0, 0), (old_size, 1)]
+        cluster.run("disk", "export", f"vm@{size}", tmp_path / str(size), "--since", old_size)
+        cluster.run("disk", "import", tmp_path / str(size), "copy", "--incremental")
+    cluster.run("snapshot", "rollback", "vm@4608")
+    for name in ("vm", "copy"):
+        assert hash_disk(cluster, name) == hash_content((b"x" * 4608).ljust(MIB, b"\0"))

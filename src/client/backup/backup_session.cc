@@ -35,15 +35,13 @@ Task<StatusOr<std::shared_ptr<Disk>>> BackupSession::AttachExport(std::string sn
 Task<Status> BackupSession::DetachAll() {
   Status status;
   for (const auto& entry : attachments_) {
-    const std::string& name = entry.first;
     pb::AdminRequest request;
-    request.mutable_detach_disk()->set_name(name);
+    request.mutable_detach_disk()->set_name(entry.first);
     request.mutable_detach_disk()->set_gateway(GetGatewayName());
     const StatusOr<pb::AdminResponse> response = co_await CallLeader(request);
-    if (response.ok() || absl::IsNotFound(response.status())) continue;
-    status.Update(Status(response.status().code(),
-                         fmt::format("{}; run `petal disk detach {} --gateway {}`",
-                                     GetMessage(response.status()), name, GetGatewayName())));
+    if (!absl::IsNotFound(response.status())) status.Update(response.status());
+    // Each further request would wait as long. The leader or the next restore detaches the rest.
+    if (absl::IsDeadlineExceeded(response.status())) break;
   }
   attachments_.clear();
   co_return status;
@@ -63,6 +61,10 @@ Task<> BackupSession::WatchWait(std::function<void(Status)> end_wait) {
 void BackupSession::IgnoreInterruptions() {
   options_.check_interruption = nullptr;
   options_.request_timeout = options_.timeout;
+}
+
+void BackupSession::ReportScanPosition(uint64_t offset, uint64_t size) const {
+  if (options_.on_progress && total_bytes_ == 0) options_.on_progress(offset, size);
 }
 
 void BackupSession::AddDoneBytes(uint64_t byte_count) {

@@ -54,6 +54,8 @@ class BackupSession {
   // For a cleanup: later waits ignore interruptions, but end after `timeout`.
   void IgnoreInterruptions();
 
+  // The progress of a comparison, until bytes are planned.
+  void ReportScanPosition(uint64_t offset, uint64_t size) const;
   void AddPlannedBytes(uint64_t byte_count) { total_bytes_ += byte_count; }
   void AddDoneBytes(uint64_t byte_count);
 

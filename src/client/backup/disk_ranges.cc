@@ -48,8 +48,19 @@ Task<StatusOr<DiskRanges>> ListChangedRanges(BackupSession& session, Disk& disk,
       if (extent.is_changed) AppendRange(ranges, {offset, extent.length, extent.is_allocated});
       offset += extent.length;
     }
+    session.ReportScanPosition(offset, disk.GetSize());
   }
   co_return ranges;
+}
+
+DiskRanges AlignChangedRanges(const DiskRanges& ranges) {
+  DiskRanges aligned;
+  for (const DiskRange& range : ranges) {
+    const uint64_t offset = DivideRoundingUp(range.offset, kBlockSize) * kBlockSize;
+    if (offset < range.GetEnd())
+      aligned.push_back({offset, range.GetEnd() - offset, range.has_data});
+  }
+  return aligned;
 }
 
 Task<StatusOr<DiskRanges>> ClassifyRanges(BackupSession& session, Disk& disk,

@@ -23,8 +23,12 @@ using DiskRanges = std::vector<DiskRange>;
 void AppendRange(DiskRanges& ranges, DiskRange range);
 uint64_t CountRangeBytes(const DiskRanges& ranges, bool has_data);
 
-// Returns the ranges in which `disk` may differ from its earlier snapshot `base`.
+// Returns the ranges in which `disk` may differ from its earlier snapshot `base`. Only the
+// growth within a partial last block of `base` starts inside a block.
 Task<StatusOr<DiskRanges>> ListChangedRanges(BackupSession& session, Disk& disk, std::string base);
+
+// Omits that growth, which changes no stored block.
+DiskRanges AlignChangedRanges(const DiskRanges& ranges);
 
 using ExtentQuery = decltype(&Disk::GetExtents);
 

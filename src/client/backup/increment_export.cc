@@ -70,6 +70,7 @@ Task<StatusOr<ContentDigest>> ObtainDigest(BackupSession& session, std::string s
     PETAL_CO_ASSIGN_OR_RETURN(digest, ContentDigest::Parse(base.digest()));
     if (base.name() == snapshot) co_return digest;
     PETAL_CO_ASSIGN_OR_RETURN(diff, co_await CompareSnapshots(session, base.name(), snapshot));
+    diff.ranges = AlignChangedRanges(diff.ranges);
     PETAL_CO_RETURN_IF_ERROR(co_await ToggleRanges(session, base.name(), diff.ranges, digest));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await ToggleRanges(session, snapshot, diff.ranges, digest));
@@ -79,8 +80,8 @@ Task<StatusOr<ContentDigest>> ObtainDigest(BackupSession& session, std::string s
 
 Task<StatusOr<IncrementSummary>> ExportIncrement(BackupSession& session, std::string base,
                                                  std::string snapshot, IncrementSink sink) {
-  PETAL_CO_ASSIGN_OR_RETURN(const SnapshotDiff diff,
-                            co_await CompareSnapshots(session, base, snapshot));
+  PETAL_CO_ASSIGN_OR_RETURN(SnapshotDiff diff, co_await CompareSnapshots(session, base, snapshot));
+  diff.ranges = AlignChangedRanges(diff.ranges);
   PETAL_CO_ASSIGN_OR_RETURN(ContentDigest digest, co_await ObtainDigest(session, base));
   IncrementWriter writer(std::move(sink),
                          {.base_size = diff.base_size,

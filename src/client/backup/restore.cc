@@ -57,6 +57,7 @@ class Restore {
     PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
     PETAL_CO_ASSIGN_OR_RETURN(DiskRanges ranges,
                               co_await ListChangedRanges(session_, *disk_, snapshot));
+    ranges = AlignChangedRanges(ranges);
     PETAL_CO_ASSIGN_OR_RETURN(ranges, co_await ClassifyRanges(session_, *source, ranges));
     const RestoreResult result{.size_bytes = undo_.size_bytes(),
                                .data_bytes = CountRangeBytes(ranges, /*has_data=*/true),
