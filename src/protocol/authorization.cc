@@ -7,14 +7,6 @@
 namespace petal {
 namespace {
 
-bool IsTemporaryGatewayName(std::string_view name) {
-  constexpr size_t kIdLength = 8;
-  constexpr std::string_view kPrefixes[] = {"import-", "export-", "rollback-", "flatten-"};
-  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
-    return name.starts_with(prefix) && name.size() == prefix.size() + kIdLength;
-  });
-}
-
 bool IsAllowed(const std::string& role, pb::AdminRequest::ActionCase action) {
   if (role == GetRoleName(pb::ROLE_ADMIN)) return true;
   switch (action) {
@@ -35,6 +27,7 @@ bool IsAllowed(const std::string& role, pb::AdminRequest::ActionCase action) {
     case pb::AdminRequest::kDeleteDisk:
     case pb::AdminRequest::kAttachDisk:
     case pb::AdminRequest::kDetachDisk:
+    case pb::AdminRequest::kDetachUnusedDisk:
     case pb::AdminRequest::kCreateSnapshot:
     case pb::AdminRequest::kCancelSnapshot:
     case pb::AdminRequest::kDeleteSnapshot:
@@ -49,6 +42,14 @@ bool IsAllowed(const std::string& role, pb::AdminRequest::ActionCase action) {
 }
 
 }  // namespace
+
+bool IsTemporaryGatewayName(std::string_view name) {
+  constexpr size_t kIdLength = 8;
+  constexpr std::string_view kPrefixes[] = {"import-", "export-", "rollback-", "flatten-"};
+  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
+    return name.starts_with(prefix) && name.size() == prefix.size() + kIdLength;
+  });
+}
 
 std::string GetRoleName(pb::Role role) {
   switch (role) {

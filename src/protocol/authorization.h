@@ -32,4 +32,7 @@ Status CheckMayRequest(const Identity& credential, const pb::AdminRequest& reque
 // metadata server always may, and a storage server only between a gateway and a storage server.
 Status CheckMayRelay(const Identity& relay, pb::Role first_role, pb::Role second_role);
 
+// Returns whether `name` is that of a gateway which exists only during one `petal` command.
+bool IsTemporaryGatewayName(std::string_view name);
+
 }  // namespace petal

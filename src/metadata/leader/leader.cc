@@ -8,6 +8,7 @@
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/conflict_commands.h"
+#include "metadata/leader/admin/abandoned_copies.h"
 #include "metadata/leader/admin/command_confirmation.h"
 #include "metadata/leader/membership/server_reachability.h"
 #include "metadata/leader/membership/server_sample.h"
@@ -82,6 +83,8 @@ Task<> Leader::RunTicks() {
 Task<> Leader::RunCleanup() {
   while (true) {
     co_await Sleep(context_.node.loop, kCleanupInterval);
+    const Status removed = co_await RemoveAbandonedCopies(context_, gateways_, admin_);
+    removed.IgnoreError();
     const Status status = co_await gateways_.ForgetUnusedGateways();
     status.IgnoreError();
   }

@@ -31,7 +31,7 @@ BackupSession& BackupCommand::StartSession(const std::string& disk) {
   result_.reset();
   const BackupOptions options{
       .gateway = {.cluster = cluster_.GetConfig().cluster,
-                  .name = fmt::format("command-{}", simulation_.GetEventCount())},
+                  .name = fmt::format("export-{:08x}", simulation_.GetEventCount())},
       .timeout = 24h};
   return process_.Emplace<BackupSession>(process_, process_.GetNetwork(), options, disk);
 }
