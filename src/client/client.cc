@@ -67,6 +67,7 @@ class ClientNode final : public Client,
     return exports_.GetAttachment(name);
   }
 
+  const std::set<std::string>& GetHeldNames() const override { return exports_.GetHeldNames(); }
   void SetEndpointCallback(EndpointCallback describe_endpoint) override {
     exports_.SetEndpointCallback(std::move(describe_endpoint));
   }
@@ -165,6 +166,7 @@ class ClientNode final : public Client,
   }
 
   Task<Status> Register(Channel& channel) override {
+    is_new_session_ = true;
     // Each thread reports every disk, since the first registration ends all earlier generations.
     if (options_.watermark_store) {
       PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, *options_.watermark_store,
@@ -238,6 +240,7 @@ class ClientNode final : public Client,
     }
     sessions_.ApplySegmentViews(update);
     ApplyDiskViews(update);
+    if (std::exchange(is_new_session_, false)) exports_.ReleaseAllEndpoints();
     if (on_revoked_ && !update.revoked_serials().empty()) context_.Post([this] { on_revoked_(); });
     for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
       context_.Post(std::move(on_ready));
@@ -262,6 +265,9 @@ class ClientNode final : public Client,
     Responder responder(channel, request);
     if (request.has_get_endpoint())
       return responder.Send(exports_.DescribeEndpoint(request.get_endpoint()));
+    if (request.has_hold_endpoint())
+      return responder.Send(exports_.HoldEndpoint(request.hold_endpoint()));
+    if (request.has_release_endpoint()) return exports_.ReleaseEndpoint(request.release_endpoint());
     if (request.has_measure_load()) {
       return tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return exports_.SampleLoad(); },
@@ -354,6 +360,8 @@ class ClientNode final : public Client,
                                       options_.known_servers.get()};
   ExportTable exports_{context_};
   std::vector<Callback> ready_callbacks_;
+  // True from a registration until its first update.
+  bool is_new_session_ = false;
   Callback on_exports_changed_;
   Callback on_revoked_;
   TaskScope tasks_;

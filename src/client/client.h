@@ -85,6 +85,9 @@ class Client : public DiskDirectory {
   using EndpointCallback = absl::AnyInvocable<StatusOr<pb::Endpoint>(const std::string& name)>;
   virtual void SetEndpointCallback(EndpointCallback describe_endpoint) = 0;
 
+  // The disks that must admit no new client, because `disk detach --if-unused` has found none.
+  virtual const std::set<std::string>& GetHeldNames() const = 0;
+
   // Each heartbeat reports the errors of `check_serving`, for the names in ListDisks, as problems.
   using ServingCallback = absl::AnyInvocable<Status(const std::string& name)>;
   virtual void SetServingCallback(ServingCallback check_serving) = 0;

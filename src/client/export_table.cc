@@ -39,6 +39,7 @@ void ExportTable::RemoveExports(const DiskViews& views) {
     }
     spdlog::info("detached {}", disk->GetName());
     disk->Detach();
+    ReleaseEndpoint(entry.first);
     context_.Post([this, disk] {
       if (on_detached_) on_detached_(*disk);
     });
@@ -65,6 +66,15 @@ CallResult ExportTable::DescribeEndpoint(const std::string& name) {
   }
   *response.mutable_endpoint()->mutable_attachment() = GetAttachment(name);
   return response;
+}
+
+CallResult ExportTable::HoldEndpoint(const std::string& name) {
+  CallResult result = DescribeEndpoint(name);
+  // An endpoint that the gateway cannot serve has no client.
+  if (!result.ok() && exports_.contains(name))
+    result.emplace().mutable_endpoint()->set_lists_clients(true);
+  if (result.ok() && result->endpoint().clients().empty()) held_names_.insert(name);
+  return result;
 }
 
 void ExportTable::AddProblems(pb::GatewayHeartbeat& heartbeat) {

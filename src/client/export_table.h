@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,11 +42,17 @@ class ExportTable {
 
   LoadSample SampleLoad();
   CallResult DescribeEndpoint(const std::string& name);
+  // See Request.hold_endpoint.
+  CallResult HoldEndpoint(const std::string& name);
+  void ReleaseEndpoint(const std::string& name) { held_names_.erase(name); }
+  void ReleaseAllEndpoints() { held_names_.clear(); }
+  const std::set<std::string>& GetHeldNames() const { return held_names_; }
   void AddProblems(pb::GatewayHeartbeat& heartbeat);
 
  private:
   ClientContext& context_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
+  std::set<std::string> held_names_;
   Client::EndpointCallback describe_endpoint_;
   Client::ServingCallback check_serving_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;

@@ -28,7 +28,11 @@ bool UsesVhostUser(const pb::Attachment& attachment) {
 // attachment.
 struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this<Endpoint> {
   std::shared_ptr<Disk> FindDisk(const std::string& name) override {
-    return disk != nullptr && (name.empty() || name == disk->GetName()) ? disk : nullptr;
+    return AdmitsClients() && (name.empty() || name == disk->GetName()) ? disk : nullptr;
+  }
+
+  bool AdmitsClients() const {
+    return disk != nullptr && !client->GetHeldNames().contains(disk->GetName());
   }
 
   std::vector<std::string> ListDisks() const override {
@@ -46,6 +50,7 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   }
 
   pb::Attachment attachment;
+  const Client* client = nullptr;
   // Null after Close.
   std::shared_ptr<Disk> disk;
   std::unique_ptr<Listener> listener;
@@ -96,6 +101,7 @@ void EndpointSet::AddEndpoints(Client& client) {
     if (endpoint != nullptr) continue;
     endpoint = std::make_shared<Endpoint>();
     endpoint->attachment = client.GetAttachment(name);
+    endpoint->client = &client;
     endpoint->disk = client.FindDisk(name);
   }
 }
@@ -169,7 +175,7 @@ std::shared_ptr<Disk> EndpointSet::FindSharedExport(const std::string& export_na
   const auto entry = endpoints_.find(export_name.substr(0, export_name.find(kIdSeparator)));
   if (entry == endpoints_.end() || HasOwnSocket(entry->second->attachment)) return nullptr;
   // Without an ID, the client could be that of an earlier attachment of the same name.
-  if (entry->second->attachment.id() == 0) return nullptr;
+  if (entry->second->attachment.id() == 0 || !entry->second->AdmitsClients()) return nullptr;
   return entry->second->GetQualifiedName() == export_name ? entry->second->disk : nullptr;
 }
 
@@ -206,6 +212,7 @@ Status EndpointSet::AcceptConnections(Endpoint& endpoint, FileDescriptor socket)
   endpoint.listener_descriptor = socket.Get();
   const auto on_accept = [this, &endpoint](FileDescriptor connection) {
     if (UsesVhostUser(endpoint.attachment)) {
+      if (!endpoint.AdmitsClients()) return;
       return vhost_user_server_.AddConnection(std::move(connection), endpoint.disk);
     }
     nbd_server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)),

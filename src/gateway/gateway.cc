@@ -100,7 +100,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   Client& GetClient() override { return *client_; }
 
   bool HasTransientConnections() const override {
-    return threads_->HasMovingConnections() || server_.HasTransientConnections();
+    return threads_->HasMovingConnections() || server_.HasTransientConnections() ||
+           !client_->GetHeldNames().empty();
   }
 
   void SaveState(SavedFiles& files, pb::SavedGateway& saved) override {

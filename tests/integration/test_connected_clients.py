@@ -3,8 +3,12 @@
 import json
 import os
 import resource
+import signal
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from local_cluster import PETAL_BINARY, run_process, wait_until
@@ -48,6 +52,44 @@ def test_connected_client_is_listed_and_prevents_a_detach(cluster, transport):
     assert get_detach_error_code(cluster, "a") == "not_found"
     cluster.stop_node("gateway-0")
     assert get_detach_error_code(cluster, "a@first") == "unavailable"
+
+
+def test_detach_never_disconnects_a_client_that_races_with_it(cluster):
+    """A client connects as often as it can. Each connection that is admitted must be served."""
+    def connect_until_detached(uri, detach):
+        while not detach.done():
+            handle = nbd.NBD()
+            try:
+                handle.connect_uri(uri)
+            except nbd.Error:
+                continue
+            time.sleep(0.02)
+            handle.pwrite(b"x", 0)
+            handle.shutdown()
+            time.sleep(0.005)
+
+    cluster.run("disk", "create", "a", "--size", "1G")
+    with ThreadPoolExecutor(1) as executor:
+        for _ in range(10):
+            connect_until_detached(cluster.attach_disk("a"), executor.submit(
+                wait_until, lambda: get_detach_error_code(cluster, "a") is None, "it is detached"))
+
+
+def test_clients_are_admitted_again_after_a_detach_has_timed_out(cluster):
+    def are_clients_known():
+        return cluster.run_json("disk", "show", "a")["exports"][0]["are_clients_known"]
+
+    uri = cluster.create_attached_disk("a", "1G")
+    cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+    try:
+        cluster.get_error("disk", "detach", "a", "--gateway=gateway-0", "--if-unused",
+                          "--timeout=1.5")
+        wait_until(lambda: not are_clients_known(), "the last request to the gateway times out")
+    finally:
+        cluster.kill_nodes("gateway-0", signal_number=signal.SIGCONT)
+    wait_until(are_clients_known, "the gateway has processed the earlier requests")
+    with connect_nbd(uri) as handle:
+        handle.pwrite(b"x", 0)
 
 
 def test_attach_fails_if_the_gateway_lacks_open_files(cluster):

@@ -5,7 +5,6 @@
 #include "cli/admin/format.h"
 #include "cli/copies_option.h"
 #include "cli/image/image_commands.h"
-#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
@@ -83,34 +82,6 @@ void AddDeleteCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
-Status CheckUnused(const GlobalOptions& global, const pb::AdminRequest::DetachDisk& detach) {
-  pb::AdminRequest query;
-  query.mutable_show_disk()->set_name(detach.name().substr(0, detach.name().find('@')));
-  query.mutable_show_disk()->set_lists_clients(true);
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, query));
-  for (const pb::ExportInfo& info : GetOnlyDisk(response).exports()) {
-    if (info.name() != detach.name() || info.gateway() != detach.gateway()) continue;
-    if (!info.are_clients_known()) {
-      return absl::UnavailableError(
-          fmt::format("{} has not reported the clients of \"{}\"; try again, or omit --if-unused",
-                      info.gateway(), info.name()));
-    }
-    if (info.clients().empty()) return absl::OkStatus();
-    return MakeInUseError(fmt::format("\"{}\" is in use on {} by {}", info.name(), info.gateway(),
-                                      FormatClients(info)));
-  }
-  // Without the attachment, the leader either fails the request or recognizes a repetition.
-  const pb::DiskInfo& disk = GetOnlyDisk(response);
-  const auto is_attached = [&](const auto& info) {
-    return std::ranges::count(info.attachments(), detach.gateway()) != 0;
-  };
-  if (disk.exports().empty() &&
-      (is_attached(disk) || std::ranges::any_of(disk.snapshots(), is_attached))) {
-    return absl::FailedPreconditionError("--if-unused needs a leader of version 0.6.0");
-  }
-  return absl::OkStatus();
-}
-
 void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "detach", "End a gateway's export of a disk");
   auto* action = command.GetRequest().mutable_detach_disk();
@@ -120,8 +91,9 @@ void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
   command.GetApp().add_flag("--if-unused", *needs_no_client, "Refuse if a client is connected");
   command.SetAction(
       [&request = command.GetRequest(), action, needs_no_client](const GlobalOptions& global) {
-        if (*needs_no_client) PETAL_RETURN_IF_ERROR(CheckUnused(global, *action));
-        PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+        pb::AdminRequest message = request;
+        if (*needs_no_client) *message.mutable_detach_unused_disk() = *action;
+        PETAL_RETURN_IF_ERROR(SendAdminRequest(global, message).status());
         PrintResult(global.json, ConvertToJson(*action),
                     fmt::format("Detached {} from {}.\n", action->name(), action->gateway()));
         return absl::OkStatus();

@@ -1,6 +1,5 @@
 #include "cli/admin/format.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
@@ -11,6 +10,7 @@
 #include "base/parse.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "protocol/connected_clients.h"
 #include "protocol/copy_count.h"
 #include "protocol/problem_set.h"
 
@@ -180,17 +180,6 @@ std::string FormatLimits(const pb::DiskLimits& limits) {
   return text + "burst " + FormatDuration(std::chrono::milliseconds(limits.burst_ms()));
 }
 
-std::string FormatClients(const pb::ExportInfo& info) {
-  if (!info.are_clients_known()) return "unknown";
-  std::vector<std::string> clients;
-  for (const pb::ConnectedClient& client : info.clients()) {
-    clients.push_back(client.has_host()
-                          ? absl::CHexEscape(client.host())
-                          : fmt::format("process {} (uid {})", client.pid(), client.uid()));
-  }
-  return clients.empty() ? "none" : absl::StrJoin(clients, ", ");
-}
-
 std::string FormatDisk(const pb::DiskInfo& disk) {
   Table summary = {
       {"Name", disk.name()},
@@ -219,7 +208,9 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
   }
   for (const pb::ExportInfo& info : disk.exports()) {
     summary.push_back(
-        {"Clients", fmt::format("{} on {}: {}", info.name(), info.gateway(), FormatClients(info))});
+        {"Clients",
+         fmt::format("{} on {}: {}", info.name(), info.gateway(),
+                     info.are_clients_known() ? FormatClients(info.clients()) : "unknown")});
   }
   Table segments = {{"SEGMENT", "EPOCH", "REPLICAS"}};
   for (const pb::SegmentInfo& segment : disk.segments()) {

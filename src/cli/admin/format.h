@@ -15,7 +15,6 @@ std::string FormatStatus(const pb::ClusterStatus& status);
 std::string FormatRepairProgress(const pb::ClusterStatus& status);
 std::string FormatDiskList(const pb::AdminResponse& response);
 std::string FormatLimits(const pb::DiskLimits& limits);
-std::string FormatClients(const pb::ExportInfo& info);
 std::string FormatDisk(const pb::DiskInfo& disk);
 std::string FormatSnapshotList(const pb::DiskInfo& disk);
 std::string FormatServerList(const pb::AdminResponse& response);

@@ -189,6 +189,7 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_limit_disk()) co_return co_await LimitDisk(request, response);
   if (request.has_attach_disk()) co_return co_await Attach(request, response);
   if (request.has_detach_disk()) co_return co_await Detach(request);
+  if (request.has_detach_unused_disk()) co_return co_await DetachIfUnused(request);
   if (!ListNewSnapshots(request).empty()) co_return co_await CreateSnapshot(request);
   if (request.has_cancel_snapshot()) co_return co_await CancelSnapshot(request);
   if (request.has_recover_disk()) co_return co_await Recover(request);
@@ -410,6 +411,19 @@ Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
         fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
   };
   co_return co_await WaitForDisk(detach.name(), check);
+}
+
+Task<Status> AdminService::DetachIfUnused(const pb::AdminRequest& conditional_request) {
+  const GlobalState& state = context_.state;
+  const pb::AdminRequest::DetachDisk& detach = conditional_request.detach_unused_disk();
+  pb::AdminRequest request = conditional_request;
+  *request.mutable_detach_disk() = detach;
+  PETAL_CO_RETURN_IF_ERROR(RequireFeatureLevel(state, kFeatureLevelV06, "--if-unused"));
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
+                            PrepareAdminCommand(state, MakeAdminCommand(request).admin()));
+  if (!mutation) co_return co_await Detach(request);
+  const DiskId disk = state.FindDisk(GetDiskName(detach.name()))->record.id();
+  co_return co_await RunWithoutClients(context_, gateways_, disk, detach, Detach(request));
 }
 
 Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {

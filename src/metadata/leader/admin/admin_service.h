@@ -41,6 +41,7 @@ class AdminService {
   Task<Status> LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Attach(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Detach(const pb::AdminRequest& request);
+  Task<Status> DetachIfUnused(const pb::AdminRequest& conditional_request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);
   Task<Status> CancelSnapshot(const pb::AdminRequest& request);
   Task<Status> Recover(const pb::AdminRequest& request);

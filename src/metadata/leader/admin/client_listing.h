@@ -8,4 +8,9 @@ namespace petal {
 // `disk.exports`.
 Task<> AddExportClients(GatewaySessions& gateways, pb::DiskInfo& disk);
 
+// Runs `detach` while the export in `request` has no client and admits none, or fails without
+// starting it.
+Task<Status> RunWithoutClients(LeaderContext& context, GatewaySessions& gateways, DiskId disk,
+                               const pb::AdminRequest::DetachDisk& request, Task<Status> detach);
+
 }  // namespace petal

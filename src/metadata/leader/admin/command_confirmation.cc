@@ -31,6 +31,7 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_recover_disk()) return request.recover_disk().name();
   if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
   if (request.has_detach_disk()) return GetDiskName(request.detach_disk().name());
+  if (request.has_detach_unused_disk()) return GetDiskName(request.detach_unused_disk().name());
   if (request.has_create_snapshot()) return request.create_snapshot().disk();
   if (const auto& members = request.create_snapshot_group().members(); !members.empty())
     return members.begin()->disk();

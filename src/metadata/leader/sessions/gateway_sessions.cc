@@ -54,6 +54,10 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
       request.shard_index() >= gateway->second.shard_count()) {
     co_return absl::UnavailableError("the registration is outdated");
   }
+  if (const auto held = held_exports_.lower_bound({request.name(), ""});
+      held != held_exports_.end() && held->first == request.name()) {
+    co_return absl::UnavailableError("a detach from this gateway is unfinished");
+  }
   const Key key(request.name(), request.shard_index());
   if (const auto old = sessions_.find(key); old != sessions_.end()) Close(old->second);
   GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};

@@ -69,6 +69,11 @@ class GatewaySessions {
   // Forgets the gateways that have no disk and have been away for long.
   Task<Status> ForgetUnusedGateways();
 
+  // The gateways and export names of unfinished hold_endpoint requests. Such a gateway cannot
+  // register, because a new session would end the hold before the detach is committed.
+  using HeldExports = std::set<std::pair<std::string, std::string>>;
+  HeldExports& GetHeldExports() { return held_exports_; }
+
   void OnSegmentActivated(SegmentId id);
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
   void UpdateAllSessions();
@@ -105,6 +110,7 @@ class GatewaySessions {
   std::map<std::string, Time> contradiction_times_;
   // By gateway name, the instance whose registration command is under way.
   std::map<std::string, uint64_t> committing_instances_;
+  HeldExports held_exports_;
 };
 
 }  // namespace petal
