@@ -50,3 +50,9 @@ copy is complete, the leader waits until a store has that record, and a recovery
 - A request that waited for the parent counted as stalled, so a read overtook a partial write of the same block. 3 of the first 150 seeds found it. Only reads count now.
 - The detach of a snapshot aborted the reads that its clones had sent to it. A scenario found it.
 - The black-box checker created a clone with two copies while it destroyed two servers. That was an error of the test.
+
+## Skipping holes in a flatten
+
+A flatten listed the parent's extents in steps of 64 MiB for each segment, which took a second for each TiB even without data. After an empty
+step, it now asks every ancestor for the prefix that has no data in any layer, and continues at the shortest. The answer is only a lower
+bound, so whiteouts need no merging. The query of `snapshot diff` did not fit, because it needs an older snapshot.

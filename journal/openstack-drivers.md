@@ -29,3 +29,9 @@ The first test used `attachment_update` for the second host, which Cinder refuse
 - A clone of a two-copy image with a three-copy type has two copies of most blocks. The driver flattens it.
 
 The drivers run the `petal` command instead of speaking the protocol, which would be a second client to maintain.
+
+## `disk detach --if-unused`
+
+The command listed the clients and then detached, so it disconnected a client that arrived in between. Now the leader asks the gateway, which admits
+no client from an empty answer on. A timeout cannot end that hold, because a new leader may commit the detach at any later time. A mark in the
+global state would outlive a dead leader, and lock a VM out. So the hold ends with the leader's release, or with the first map of the gateway's next session.
