@@ -1,3 +1,4 @@
+#include "protocol/geometry.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace petal {
@@ -60,6 +61,56 @@ TEST_F(SnapshotGroupTest, DeadOwnerLeavesNoMember) {
   EXPECT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).snapshots_size(), 1);
   GetGateway(1).Start();
   ReadSnapshots();
+}
+
+class RepeatedGroupCutTest : public Scenario {
+ protected:
+  RepeatedGroupCutTest() : Scenario({.storage_count = 4, .gateway_count = 2}) {}
+
+  void SetFirstSegmentHung(bool is_hung) {
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      if (std::ranges::count(segment_.replicas(), node.GetName(), &pb::ReplicaInfo::server) != 0)
+        node.GetDrives()[0]->SetHung(is_hung);
+    }
+  }
+
+  void SubmitWrite(uint64_t offset) {
+    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, offset, kBlockSize},
+                                            [this](const Status& status) {
+                                              ASSERT_OK(status);
+                                              ++acknowledged_count_;
+                                            }));
+  }
+
+  pb::SegmentInfo segment_;
+  int acknowledged_count_ = 0;
+};
+
+TEST_F(RepeatedGroupCutTest, WriteHeldForAnAbortedCutIsAcknowledgedBeforeTheNextIsReported) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk", fmt::format("name: 'other' size_bytes: {}", kMiB)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-1'"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, 0, 4 * kStripeSize}));
+  segment_ = cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).segments(0);
+  SetFirstSegmentHung(true);
+  SubmitWrite(0);
+  const auto result = cluster_.CallAdmin(
+      "create_snapshot_group",
+      "members { disk: 'disk' snapshot: 's' } members { disk: 'other' snapshot: 's' }", 100ms);
+  ASSERT_TRUE(absl::IsDeadlineExceeded(result.status()));
+  SubmitWrite(2 * kStripeSize);
+  ASSERT_OK(cluster_.WaitForMark("client.hold_for_cut"));
+  // gateway-1 aborts the cut, and the next view of gateway-0 already has the second one.
+  network_.Isolate("gateway-0");
+  simulation_.RunFor(1s);
+  network_.ResetConnections("gateway-0");
+  network_.Heal();
+  simulation_.RunFor(400ms);
+  ASSERT_TRUE(HasReached("client.group_cut_expired"));
+  ASSERT_EQ(acknowledged_count_, 0);
+  SetFirstSegmentHung(false);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return acknowledged_count_ != 0; }, 1s));
+  simulation_.RunFor(1us);  // Less than any message takes.
+  EXPECT_EQ(acknowledged_count_, 2);
 }
 
 }  // namespace

@@ -20,8 +20,13 @@ void CutStage::FinishInLayerOrder(Request& request) {
 }
 
 void CutStage::FinishHeldWrites() {
-  if (!holds_writes_) {
-    for (Request* request : std::exchange(held_writes_, {})) stages_.ordering.Finish(*request);
+  for (Request* request : std::exchange(held_writes_, {})) {
+    // The snapshot contains the writes that were held for an earlier, aborted cut.
+    if (holds_writes_ && request->layer == head_layer_) {
+      held_writes_.push_back(request);
+    } else {
+      stages_.ordering.Finish(*request);
+    }
   }
   on_complete_();
 }
