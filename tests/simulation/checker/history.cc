@@ -27,7 +27,8 @@ History::Timestamp History::TakeTimestamp() {
   return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"],
           GetCoverageCounts()["client.unresolved_write"] +
               GetCoverageCounts()["simulator.metadata_recovery"],
-          GetCoverageCounts()["client.read_refused"]};
+          GetCoverageCounts()["client.read_refused"] +
+              GetCoverageCounts()["client.read_during_unlink"]};
 }
 
 std::string History::GetOriginalName(const std::string& export_name) const {

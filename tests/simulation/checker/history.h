@@ -69,7 +69,8 @@ class History {
     uint64_t overtake_count = std::numeric_limits<uint64_t>::max();
     // How often a former owner has found that a replica lacks its write, or has missed its outcome.
     uint64_t unresolved_write_count = 0;
-    // How often every current replica has refused a read of any gateway.
+    // How often every current replica has refused a read of any gateway, or a read has stopped
+    // waiting for a segment of its parent, which no write touches.
     uint64_t refused_read_count = 0;
   };
 

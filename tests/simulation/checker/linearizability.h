@@ -46,7 +46,8 @@ struct BlockOperation {
   bool is_indeterminate = false;
   // The stripes of its request. Empty unless a gateway reordered requests while it was pending.
   BlockRange stripes;
-  // It is a read, and every current replica refused some read while it was pending.
+  // It is a read, and some read was refused by every current replica, or lost the parent that it
+  // waited for, while it was pending.
   bool may_be_refused_read = false;
   Duration begin_time{};
   Duration end_time{};
