@@ -2,6 +2,7 @@
 
 Independent testers (models) left 98 scripts for the entries of `bugs/` that begin with W (lost or wrong data), H (hangs) and E (others). They drive real processes, and are not in
 this repository. On the builds of `4e21675e` and its last draft, 80 passed unchanged, among them H4, H17 and H25. None showed lost or wrong data. These are the other 18.
+The W cases, H4, H17 and H25 had the same results on `ea71f2b7`.
 
 ## Inapplicable
 
@@ -25,4 +26,4 @@ this repository. On the builds of `4e21675e` and its last draft, 80 passed uncha
 | case | result |
 |---|---|
 | E6, without `--saved` | The [known defect](bugs/e6-resize-notification.md) with QEMU 7.2. |
-| H23, slow server link | It failed at a load average of over 200 on 32 cores: the server was readmitted 1 s after its bypass, and stayed in use. A second run passed. The cause was not examined. |
+| H23, slow server link | It failed 2 of 6 runs on a heavily loaded machine; 0.5.0 failed none of 4. In both failures, the link's queue got the bypassed server declared down. That ends its bypass for slowness, as in 0.5.0, so it returned without the bandwidth test. Keeping the bypass would delay every return from a pause by 0.5 s. It is open: `KnownBugSlowServerReturnsAfterItWasDeclaredDown`. |

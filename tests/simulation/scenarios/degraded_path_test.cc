@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -9,6 +11,12 @@ namespace {
 class DegradedPathTest : public MirrorScenario {
  protected:
   DegradedPathTest() : MirrorScenario({.storage_count = 4}) {}
+
+  void SetLatencyToServer(Duration latency) {
+    for (const SimulatedNode* node : cluster_.ListNodes()) {
+      network_.SetLinkLatency(node->GetName(), left_->GetName(), latency);
+    }
+  }
 
   // A long frame from left_, or a long write to it, stops its connection.
   void DropLongFrames() {
@@ -60,19 +68,25 @@ TEST_F(DegradedPathTest, RelayReplacesASlowPathToOneServer) {
 
 TEST_F(DegradedPathTest, SlowServerReturnsOnlyWithItsBandwidth) {
   network_.GetOptions().window_size = 16 * kKiB;
-  const auto set_latency = [this](Duration latency) {
-    for (const SimulatedNode* node : cluster_.ListNodes()) {
-      network_.SetLinkLatency(node->GetName(), left_->GetName(), latency);
-    }
-  };
-  set_latency(100ms);
+  SetLatencyToServer(100ms);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_TRUE(HasReached("metadata.bypass_late_server"));
-  set_latency(5ms);  // 26 Mbit/s
+  SetLatencyToServer(5ms);  // 26 Mbit/s
   simulation_.RunFor(30s);
   EXPECT_EQ(GetState(*left_), "offline");
-  set_latency(network_.GetOptions().min_latency);
+  SetLatencyToServer(network_.GetOptions().min_latency);
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+}
+
+TEST_F(DegradedPathTest, KnownBugSlowServerReturnsAfterItWasDeclaredDown) {
+  network_.GetOptions().window_size = 16 * kKiB;
+  SetLatencyToServer(300ms);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  simulation_.RunFor(500ms);
+  ASSERT_TRUE(HasReached("metadata.silent_failure"));
+  SetLatencyToServer(5ms);
+  simulation_.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetState(*left_), "offline"), "current");
 }
 
 }  // namespace
