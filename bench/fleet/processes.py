@@ -73,7 +73,8 @@ class Host:
         with (self.get_path(node, "log").open("a") as log,
               self.get_path(node, output_extension).open("a") as output):
             process = subprocess.Popen([*get_command_prefix(self.options), *arguments],
-                                       stdin=subprocess.DEVNULL, stdout=output, stderr=log)
+                                       stdin=subprocess.DEVNULL, stdout=output, stderr=log,
+                                       start_new_session=True)
         self.get_path(node, "pid").write_text(str(process.pid))
 
     def apply_action(self, node: Node, action: str) -> None:
