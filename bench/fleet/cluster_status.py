@@ -27,12 +27,14 @@ def record_status(host: Host, start_time: float, duration_s: int) -> None:
 
 
 def format_repair(samples: list[dict[str, Any]]) -> str:
-    """Returns the cells MiB, seconds and MiB/s, from the first to the last copied byte."""
+    """Returns the cells MiB, seconds and MiB/s, from the first copied byte to health ok."""
     increases = [(before, after) for before, after in zip(samples, samples[1:])
                  if after["repair_bytes_total"] > before["repair_bytes_total"]]
     if not increases:
         return "0 | |"
-    first, last = increases[0][0], increases[-1][1]
+    first = increases[0][0]
+    last = next((sample for sample in samples
+                 if sample["unix_s"] > first["unix_s"] and sample["health"] == "ok"), samples[-1])
     mib = (last["repair_bytes_total"] - first["repair_bytes_total"]) / _MIB
     seconds = last["unix_s"] - first["unix_s"]
     return f"{mib:,.0f} | {seconds:.1f} | {mib / seconds:,.0f}"
