@@ -86,6 +86,7 @@ each defect.
 - [The oldest peer is 0.5.0](oldest-peer.md)
 - [The scrub](scrub.md)
 - [The stall at a server's return (goal missed)](stall-at-a-return.md)
+- [Where a failover's stall goes, and a regression against 0.5.0](failover-trace.md)
 - [Two processes under one name](duplicate-nodes.md)
 - [Undoing the effects of random overwrites](defragmentation.md)
 - [What broke at 240 and 1,000 servers](scale.md)

@@ -15,8 +15,8 @@ attempts a short time apart and keeps the first that answers, so the delay befor
 | a merge across a partition | 2 to 4 s | under 0.5 s | The race. |
 | a tunnel on a link with 300 ms of delay | unbounded | it opens | Attempts overlap, and each has 4 s. |
 
-The 378 ms are the 48 ms, and two rounds of 16 ms for the pings of possible relays and 150 ms for their probes. One round was not tried: its report would coincide with the
-leader's verdict on a dead server. [Failures](../docs/failures.md#stalls-on-rate-limited-devices) has the figures of real processes.
+The 378 ms are the 48 ms, and two rounds of 16 ms for the pings of possible relays and 150 ms for their probes. One round would save 166 ms, but its report nearly coincides with the
+leader's verdict on a dead server. Two scenarios failed with it (`AdmittedWriteTest.RepairLeavesItsSpace` and one `SoleCopyTest`), so it was dropped without a diagnosis. [Failures](../docs/failures.md#stalls-on-rate-limited-devices) has the figures of real processes.
 
 ## What failed
 
@@ -28,4 +28,5 @@ leader's verdict on a dead server. [Failures](../docs/failures.md#stalls-on-rate
   but only after 1.1 s. The leader cannot simply ignore such a report: without a peer that confirms the silence, it is the only early verdict (`SuspectedSurvivorTest`).
   The gateway now asks the leader whether the server is down.
 
-**Cost.** A gateway whose direct link is merely slow, by over about 80 ms, now uses a relay too. It returns to that link every 5 s, and its requests then wait for a new search.
+**Cost.** A gateway whose direct link is merely slow, by over about 80 ms, now uses a relay too. At first it returned to that link every 5 s, and its requests then waited for a new search.
+It now compares a ping on both routes, and returns only if the direct one is at most `suspicion_timeout` slower.

@@ -23,7 +23,7 @@ A was the first guess, since latency doubled within 100 ms of a return. It raise
 
 **Limit.** [Real processes](../docs/failures.md#stalls-on-rate-limited-devices) on a busy machine miss all three goals; they exceed 30 ms without a fault. Those runs show B's gain only for the
 return from a pause with three copies. With two copies, kills and pauses were slower than with 0.5.0, also in two further runs without a warm-up (80 to 150 against 58 to 87 ms for a kill,
-100 to 207 against 77 to 138 ms for a pause, and 219 and 446 against 150 and 174 ms for a restart). Simulated time shows no such difference, and its cause is not known.
+100 to 207 against 77 to 138 ms for a pause, and 219 and 446 against 150 and 174 ms for a restart). Simulated time shows no such difference, and [a later trace](failover-trace.md) on real files found eight times the segments.
 
 A later build ran on real processes with and without B, at 12,900 requests a second with two copies and no warm-up, at a load average of 125. These are ranges of the longest request, in ms:
 

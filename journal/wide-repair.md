@@ -74,8 +74,25 @@ instead of 96, from 66 (gates of 1 and 1.5).
   Two more such runs on another overloaded machine gave 6.6 and 10.3. All eight also had fuller devices, but three more with emptier ones gave 7.3, 9.9 and 6.7.
   One run at a high priority gave 9.1 GB/s, with the worst p99 at 1.6 times its usual value.
 
+## An idle machine
+
+One run each, with two copies and 504 disks: 9.6 GB/s at factor 1,000 with a worst p99 ratio of 2.2, and 8.7 GB/s at factor 250 with 1.4.
+The repair at factor 250 lasts 5 s, so its unscaled start counts. Factor 2,000 on a loaded machine gave 12.4 GB/s; its worst p99 was 1.8 s before the fault, so its ratio of 0.84 means nothing.
+Saturated processors had given 10.0 to 12.8 GB/s at factor 250, 9.8 to 16.7 with three copies, and 3.9 to 4.1 for 0.5.0.
+
 ## Real files
 
-Idle repair reached 18 to 33% of `dd`, and 0.5.0 19 to 38%, on that saturated machine; on a shared disk, 43% and 40%. The goal was 70%. The changes
-above do not affect an idle device, and I made no attempt aimed at it. The next things to try are a larger idle window than 8 MiB, and the three
-copies of each batch in memory. A device with a few requests a second also counts as loaded once repair raises their latency.
+Idle repair reached 18 to 43% of `dd` on a saturated machine, as did 0.5.0. On an idle one it copies 362 to 652 MiB/s, which is 42 to 61% wherever `dd` exceeds 600 MiB/s. The goal is 70%.
+
+The limit is the three servers' threads. They spend 3 to 4 ms on each MiB, and are busy for about two thirds of a run; the first bytes are reported after 0.5 to 0.9 s.
+The profile is flat: 21% submits io_uring operations, 17% is `memmove`, 16% sends on TCP and 7% is AES. Each attempt changed one constant, in three runs of 400 MiB on a loaded machine:
+
+| variant | seconds | CPU seconds of the three servers |
+|---|---|---|
+| unchanged | 1.29, 1.04, 1.08 | 0.85, 0.79, 0.81 |
+| transfers of one stripe, which use pooled buffers (`kMaxIdleTransferSize` 64) | 1.18, 1.33, 0.80 | 0.78, 0.91, 0.74 |
+| an idle window of 32 MiB (`kMaxIdleRecordCount` 8,192) | 1.20, 0.73, 0.84 | 0.87, 0.70, 0.76 |
+| a device with a few requests counts as idle (`kNegligibleLoad` 0.5) | 1.10, 0.94, 0.98 | 0.87, 0.75, 0.79 |
+
+The differences are within those of the start. All three together gave 630 instead of 635 MiB/s on the idle machine, with 17% more CPU time, so none was kept.
+Not tried: a data frame for repair in place of a Protocol Buffers message, which would remove three copies in memory, and planning at once after a removal.
