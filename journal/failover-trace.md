@@ -38,6 +38,18 @@ kills of 49 and 41 ms; 117 and 38 ms; and 327 ms and 14 s. During the last, the 
 A write's p99 on this disk is over 10 ms, and a kill puts three durable writes in series. An earlier verdict (6 to 11 ms in the last row) therefore gains only 3 ms.
 The shorter timeouts do bring a pause below 60 ms at this rate. They were rejected: three runs had 9 bypasses for 6 faults, and the default timeouts bypassed no healthy server.
 
+## Rate-limited devices
+
+12 servers with devices of 2,000 operations a second in memory ran 12 uniform disks at 80% load, which was 25,000 requests a second. Both clusters ran at once, at a high priority on a loaded machine.
+These are ranges of the longest request over six kills, in ms:
+
+| | 3 s without a fault | the outage of 2 s | the return |
+|---|---|---|---|
+| 0.5.0 | 39 to 74 | 47 to 67 | 119 to 195 |
+| with the limit | 42 to 143 | 41 to 95 | 75 to 100 |
+
+At normal priority, with load averages over 150, both had a third of that peak or less, and built backlogs of 7 s (0.5.0) and 27 s (at 1.6 times the rate).
+
 ## Is the rule for slow servers too eager?
 
 With the default timeouts, the 18 clusters of 0.6.0 with faults on the idle machine had exactly one bypass for each pause. On a machine that compilers overloaded, 29 of 387 test clusters
