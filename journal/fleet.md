@@ -7,7 +7,7 @@
 2. Do 240 servers, 400 gateway processes and 3,000 disks hold 600,000 operations a second with no stall over 1 s, through failures? One machine
    reaches about 100,000. [The earlier run](scale.md#sizing) needed 8 cores for three servers. This is asked only after the same layout has passed on one machine at a light load.
 
-The first is answered. The second was not run, because the rehearsal failed. [docs/scale.md](../docs/scale.md#repeating-the-runs) has its commands.
+The first is answered. The second was not run, because the rehearsal failed. [docs/fleet.md](../docs/fleet.md#repeating-the-runs) has its commands.
 
 ## The rehearsal
 
