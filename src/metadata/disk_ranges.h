@@ -9,7 +9,7 @@ namespace petal {
 inline constexpr size_t kDisksPerRange = 128;
 
 struct DiskRange {
-  using Iterator = IndexedMap<DiskId, DiskState>::const_iterator;
+  using Iterator = IdMap<DiskId, DiskState>::const_iterator;
 
   Iterator begin() const { return first; }
   Iterator end() const { return limit; }

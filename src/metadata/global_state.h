@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/id_map.h"
 #include "base/indexed_map.h"
 #include "base/units.h"
 #include "metadata/absent_replicas.h"
@@ -139,9 +140,9 @@ struct GlobalState {
   uint64_t sealed_change_count = 0;
   uint64_t planned_change_count = 0;
   std::map<ServerId, pb::ServerRecord> servers;
-  IndexedMap<StoreId, StoreState> stores;
+  IdMap<StoreId, StoreState> stores;
   IndexedMap<std::string, pb::GatewayRecord> gateways;
-  IndexedMap<DiskId, DiskState> disks;
+  IdMap<DiskId, DiskState> disks;
   // Without usage, load or liveness; see LeaderContext::placement.
   PlacementInput placement;
   // The UUIDs of forgotten stores, and whether each may register again as a new one.
@@ -166,7 +167,7 @@ struct GlobalState {
   // Indexes.
   std::map<std::string, ServerId> server_ids;
   IndexedMap<std::string, StoreId> store_ids;  // By UUID.
-  absl::flat_hash_map<StoreId, StoreBoot> store_boots;
+  IdMap<StoreId, StoreBoot> store_boots;
   // Every address that a store has had since the state was restored.
   std::vector<std::string> addresses;
   absl::flat_hash_map<std::string, uint32_t> address_indexes;

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/indexed_map.h"
+#include "base/id_map.h"
 #include "base/status.h"
 #include "metadata/homes.h"
 #include "protocol/identifiers.h"
@@ -69,12 +69,11 @@ struct PlacementDisk {
 // policy.
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
-  IndexedMap<ServerId, uint32_t> server_racks;
-  // A B-tree, because every planner call scans it. Insertion and erasure invalidate references.
-  absl::btree_map<StoreId, PlacementStore> stores;
+  IdMap<ServerId, uint32_t> server_racks;
+  IdMap<StoreId, PlacementStore> stores;
   // The rings of servers that disks share.
   std::map<TemplateId, std::vector<ServerId>> ring_templates;
-  IndexedMap<DiskId, PlacementDisk> disks;
+  IdMap<DiskId, PlacementDisk> disks;
   // Devices that are the source or target of a copy still under way, with the number of segments.
   std::map<StoreId, uint32_t> active_copy_counts;
   // Devices that lack the space to start a move that has been planned.

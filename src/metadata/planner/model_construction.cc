@@ -25,7 +25,10 @@ double ComputeAllowance(double capacity, double bytes, double slot_count) {
 // Returns a table with one kNoIndex for each identifier up to the highest key of `entries`.
 template <typename Map>
 std::vector<uint32_t> MakeIndexTable(const Map& entries) {
-  return std::vector<uint32_t>(entries.empty() ? 0 : size_t{entries.rbegin()->first} + 1, kNoIndex);
+  size_t size = 0;
+  for (const auto& entry : entries) size = size_t{entry.first} + 1;
+  std::vector<uint32_t> table(size, kNoIndex);
+  return table;
 }
 
 uint32_t GetIndex(const std::vector<uint32_t>& table, uint32_t id) {

@@ -6,6 +6,7 @@
 
 #include "base/parse.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/disk_ranges.h"
 #include "metadata/leader/membership/straggler_policy.h"
 #include "protocol/fill_limits.h"
 
@@ -83,6 +84,21 @@ void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
   }
 }
 
+void AddAllOutdatedAttachments(const LeaderContext& context, ProblemSet& problems) {
+  const std::vector<DiskRange> ranges = DivideDisks(context.state);
+  std::vector<ProblemSet> parts(ranges.size());
+  context.workers.ForEachIndex(ranges.size(), /*chunk_size=*/1, [&](size_t index) {
+    for (const auto& [id, disk] : ranges[index]) {
+      AddOutdatedAttachments(disk.record, disk.record.name(), parts[index]);
+      for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+        if (snapshot.attachments().empty()) continue;
+        AddOutdatedAttachments(snapshot, disk.record.name() + "@" + snapshot.name(), parts[index]);
+      }
+    }
+  });
+  for (ProblemSet& part : parts) problems.merge(part);
+}
+
 void AddDamagedBlocks(const LeaderContext& context, ProblemSet& problems) {
   std::map<std::pair<ProblemKind, DiskId>, uint64_t> block_counts;
   for (const DamageReports::Damage& damage : context.damage.ListDamagedSegments()) {
@@ -125,13 +141,7 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
                      .disk = state.disks.at(segment.disk).record.name(),
                      .detail = fmt::format("segment {}", segment.index)});
   }
-  for (const auto& [id, disk] : state.disks) {
-    AddOutdatedAttachments(disk.record, disk.record.name(), problems);
-    for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
-      if (snapshot.attachments().empty()) continue;
-      AddOutdatedAttachments(snapshot, disk.record.name() + "@" + snapshot.name(), problems);
-    }
-  }
+  AddAllOutdatedAttachments(context_, problems);
   for (const std::string& node : feature_gate_.ListBlockingNodes()) {
     problems.insert({.kind = kUpgradeUnfinished, .node = node});
   }

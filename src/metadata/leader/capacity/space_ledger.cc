@@ -270,11 +270,12 @@ void SpaceLedger::UpdateQuota() {
   changed_bytes_ = 0;
   quota_expiry_ = now + std::max(kMinQuotaLifetime, kQuotaLifetimePerStore *
                                                         static_cast<int64_t>(state_.stores.size()));
-  absl::erase_if(accounts_, [&](auto& entry) {
-    if (state_.stores.contains(entry.first)) return false;
-    ForgetDiskUsages(entry.second);
-    return true;
-  });
+  for (auto entry = accounts_.begin(); entry != accounts_.end();) {
+    auto& [id, account] = *entry++;
+    if (state_.store_boots.contains(id)) continue;
+    ForgetDiskUsages(account);
+    accounts_.erase(id);
+  }
   std::erase_if(transfers_, [&](const auto& entry) { return entry.second.expiry_time < now; });
   std::vector<DeviceFill> devices;
   absl::flat_hash_set<ServerId> up_servers;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "base/id_map.h"
 #include "metadata/usable_capacity.h"
 #include "protocol/messages.pb.h"
 #include "runtime/event_loop.h"
@@ -134,8 +134,8 @@ class SpaceLedger {
   EventLoop& loop_;
   const GlobalState& state_;
   PlacementInput& placement_;
-  absl::flat_hash_map<StoreId, Account> accounts_;
-  absl::flat_hash_map<DiskId, DiskTotal> disk_totals_;
+  IdMap<StoreId, Account> accounts_;
+  IdMap<DiskId, DiskTotal> disk_totals_;
   // Before the slack of large slots is subtracted.
   UsableCapacity capacity_;
   Totals totals_;

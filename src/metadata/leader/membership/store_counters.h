@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/id_map.h"
 #include "base/units.h"
 #include "metadata/global_state.h"
 #include "protocol/messages.pb.h"
@@ -48,7 +49,7 @@ class StoreCounters {
 
   void RecordBoot(BootSeries& series, Time now);
 
-  absl::flat_hash_map<StoreId, Counters> counters_;
+  IdMap<StoreId, Counters> counters_;
   absl::flat_hash_map<std::string, BootSeries> registrations_;
   absl::flat_hash_map<StoreId, BootSeries> first_heartbeats_;
   Time boot_time_;

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "base/id_map.h"
 #include "metadata/global_state.h"
 
 namespace petal {
@@ -51,7 +52,7 @@ class DamageReports {
 
   const GlobalState& state_;
   // Of each store's last heartbeat.
-  absl::flat_hash_map<StoreId, Epoch> incarnations_;
+  IdMap<StoreId, Epoch> incarnations_;
   std::map<StoreId, std::map<SegmentId, Damage>> reports_;
   std::map<StoreId, std::map<SegmentId, pb::SegmentWatermark>> conflicts_;
 };

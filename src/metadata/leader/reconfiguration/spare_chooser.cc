@@ -62,7 +62,7 @@ size_t CountMemberServers(const GlobalState& state, const SegmentConfig& config)
 
 void SpareChooser::CountInheritedReads(const SegmentConfig& config) {
   if (context_.GetTime() >= added_load_expiry_) {
-    added_load_counts_.clear();
+    added_load_counts_ = {};
     counted_stores_.clear();
     added_load_expiry_ = context_.GetTime() + kAddedLoadMemory;
   }

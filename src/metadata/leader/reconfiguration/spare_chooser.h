@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
 
+#include "base/id_map.h"
 #include "metadata/leader/membership/store_monitor.h"
 
 namespace petal {
@@ -37,7 +37,7 @@ class SpareChooser {
   StoreMonitor& monitor_;
   // Until `added_load_expiry_`: for how many segments each store was chosen as a spare, or inherits
   // the reads of one of `counted_stores_`.
-  absl::flat_hash_map<StoreId, size_t> added_load_counts_;
+  IdMap<StoreId, size_t> added_load_counts_;
   absl::flat_hash_set<StoreId> counted_stores_;
   Time added_load_expiry_;
 };

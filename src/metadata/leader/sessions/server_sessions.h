@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/id_map.h"
 #include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/reconfiguration/returned_replicas.h"
 #include "protocol/channel.h"
@@ -100,7 +101,7 @@ class ServerSessions {
   std::function<void(Channel&)> disconnect_;
   IndexedMap<std::string, ServerSession> sessions_;
   absl::flat_hash_map<const Channel*, ServerSession*> channel_sessions_;
-  absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
+  IdMap<StoreId, ServerSession*> store_sessions_;
   IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
   pb::StoreDirectory directory_;
