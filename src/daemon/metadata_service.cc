@@ -123,6 +123,7 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   const auto starter = [cluster, config, path](UringLoop& loop, TlsNetwork& network) {
     network.AddHandshakeWorkers(GetMetadataWorkerCount());
+    network.AddListenerWorkers(GetMetadataWorkerCount() / 2);
     return StartMetadataService(loop, network, cluster, config, path);
   };
   return DaemonServices{{starter}, config.metrics_address};

@@ -7,6 +7,7 @@
 #include "runtime/uring/ring.h"
 #include "runtime/uring/uring_stream.h"
 #include "runtime/workers/stream_balancer.h"
+#include "runtime/workers/stream_offloader.h"
 
 namespace petal {
 namespace {
@@ -82,8 +83,19 @@ void TlsNetwork::AddHandshakeWorkers(size_t worker_count) {
   handshake_workers_ = std::make_shared<HandshakeWorkers>(loop_, limiter_, worker_count);
 }
 
+void TlsNetwork::AddListenerWorkers(size_t worker_count) {
+  offloader_ = std::make_shared<StreamOffloader>(
+      std::make_shared<WorkerContext>(loop_, std::bind_front(RestoreOnLoop, context_)),
+      worker_count);
+}
+
 StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
+  if (offloader_) {
+    on_accept = [this, on_accept = std::move(on_accept)](std::unique_ptr<Stream> stream) mutable {
+      on_accept(offloader_->AddStream(std::move(stream)));
+    };
+  }
   auto listener = std::make_unique<TlsListener>(loop_, *this, *limiter_, std::move(on_accept));
   PETAL_RETURN_IF_ERROR(listener->Listen(address));
   return listener;

@@ -12,6 +12,7 @@
 namespace petal {
 
 class StreamBalancer;
+class StreamOffloader;
 
 // A UringNetwork whose streams are TlsStreams. Streams may outlive it, but listeners may not, and
 // an accept callback must not destroy its listener.
@@ -24,6 +25,9 @@ class TlsNetwork final : public Network {
   // Later bursts of accepted connections have their handshakes on `worker_count` further threads.
   // It must precede Listen.
   void AddHandshakeWorkers(size_t worker_count);
+  // Beyond the first few hundred, accepted connections run on `worker_count` further threads. It
+  // must precede Listen.
+  void AddListenerWorkers(size_t worker_count);
 
   // In a burst of connections, handshakes advance a few at a time, so that they do not delay the
   // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
@@ -60,6 +64,7 @@ class TlsNetwork final : public Network {
   std::shared_ptr<HandshakeWorkers> handshake_workers_;
   // Null without workers.
   std::shared_ptr<StreamBalancer> balancer_;
+  std::shared_ptr<StreamOffloader> offloader_;
 };
 
 }  // namespace petal
