@@ -68,7 +68,9 @@ void PrintFinalTimings(PlannerCluster& cluster) {
   PrintTiming("PlanRebalancing, final size, idle", cluster.rebalancing_timing);
   cluster.CreateDisks(kCallCount, 0);
   PrintTiming("PlaceDisk, final size", cluster.placement_timing);
-  auto server = cluster.input.server_racks.rbegin();
+  const std::map<ServerId, uint32_t> racks(cluster.input.server_racks.begin(),
+                                           cluster.input.server_racks.end());
+  auto server = racks.rbegin();
   for (int i = 0; i < kLostServerCount; ++i) cluster.MarkLeaving((server++)->first);
   cluster.Evacuate();
   PrintTiming("PlanEvacuation, final size, 40 servers", cluster.evacuation_timing);

@@ -10,7 +10,9 @@ namespace {
 
 template <typename Map>
 uint32_t GetUnusedId(const Map& entries) {
-  return entries.empty() ? 1 : entries.rbegin()->first + 1;
+  auto id = static_cast<uint32_t>(entries.size() + 1);
+  for (auto entry = entries.lower_bound(id); entry != entries.end(); ++entry) id = entry->first + 1;
+  return id;
 }
 
 template <typename Function>
