@@ -40,11 +40,27 @@ tens of microseconds. It was not built, and the protocol and its model are uncha
 | Backups were serialized on one thread, with a copy of each disk's record. | The other two came about 12 s into a term, just after its first backup was due. | They use all threads, and copy no record. |
 | `PlaceDisk` read every disk. | 70% of the time to create 30,000 disks. | It reads only the disks of one ring template. |
 
+## Two changes for speed
+
+1. **Socket workers.** Beyond the first 256 descriptors, a metadata server moves each accepted connection to one of three threads after its handshake.
+2. **Array tables.** `IdMap` keeps the entries of 16 consecutive stores or disks in one array. A heartbeat made about 15 hash lookups for each of its
+   12 stores, and `status` walked trees of all disks.
+
+One run of each, at top priority on a shared machine; seconds until served:
+
+| | a server | a rack | with a paused leader | with a killed leader | cold start |
+|---|---|---|---|---|---|
+| only the fixes above | 0.38, 0.30, 0.36 | 3.4 | 2.0 | 1.8 | not run |
+| both changes | 0.14, 0.10, 0.16 | 1.7 | 1.8 | 3.4 | 23 |
+
+In the run of 3.4 s, the next leader had started 8 s earlier. Nodes connect to a follower only every 10 to 20 s, so most had yet to make a handshake with it.
+
+The leader's thread is still saturated. Of a rack's 1.8 s, planning now takes 0.74 s (0.37 s for spares), applying 0.24 s, and heartbeats and reports 0.19 s.
+A command for each server could now save about two thirds of that time.
+
 ## Not tried
 
-In the order of their share above:
-
-1. Run the accepted connections on socket workers. `MovableStream` can do that, but takes a chunk of 64 KiB for each message.
-2. Rank the candidates for spares on all threads, and only count them serially.
-3. Keep the tables of stores and disks in arrays. A heartbeat makes about 15 hash lookups for each of its 12 stores, and `status` walks trees of all disks.
+1. Rank the candidates for spares on all threads, and only count them serially.
+2. Let a restarted follower get its connections at once.
+3. Take snapshots without stopping the loop, so that followers need not wait longer for a paused leader.
 4. A new leader should not scan every segment three times, nor encode the views of unchanged disks.
