@@ -24,7 +24,8 @@ TEST(IdMapTest, MatchesStdMap) {
     ASSERT_TRUE(copy == actual);
     ASSERT_TRUE(std::ranges::equal(actual, expected));
     ASSERT_EQ(actual.size(), expected.size());
-    ASSERT_EQ(actual.find(key + 1) != actual.end(), expected.contains(key + 1));
+    ASSERT_EQ(copy.find(key + 1),
+              expected.contains(key + 1) ? copy.lower_bound(key + 1) : copy.end());
     ASSERT_EQ(std::distance(copy.lower_bound(key), copy.end()),
               std::distance(expected.lower_bound(key), expected.end()));
   }
