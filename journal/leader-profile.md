@@ -58,6 +58,18 @@ In the run of 3.4 s, the next leader had started 8 s earlier. Nodes connect to a
 The leader's thread is still saturated. Of a rack's 1.8 s, planning now takes 0.74 s (0.37 s for spares), applying 0.24 s, and heartbeats and reports 0.19 s.
 A command for each server could now save about two thirds of that time.
 
+On the idle machine, one run of each with two copies. **Every time still misses its goal,** except a server's with three copies in two of three trials;
+[the manual](../docs/scale.md#the-leader-on-one-machine) has those.
+
+| | a server | a rack | with a paused leader | with a killed leader | cold start |
+|---|---|---|---|---|---|
+| 0.5.0, stopped after 35 s | 0.23, 0.22, 0.15 | | | | |
+| array tables alone | 0.15, 0.16, 0.15 | 1.76 | | | |
+| with socket workers | 0.13, 0.12, 0.12 | 1.50 | 1.34 | 1.31 | 16.7 |
+
+A run with 100,000 disks had not finished building its state and connecting when it was stopped after 85 s. So linear cost is not shown, and
+the two fixes for unplanned elections were not confirmed at that size. Before them, a server took 1.6 s there on a loaded machine.
+
 ## Not tried
 
 1. Rank the candidates for spares on all threads, and only count them serially.
