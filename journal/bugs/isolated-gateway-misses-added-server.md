@@ -34,9 +34,20 @@ Compare each case with the run in which no server is added, and the metadata ser
 
 So the gateway acts the same in both runs. The simulator's checker exempts these two cases and no other.
 
-## Left open
+## Longer chains
 
-An announcement passes a metadata server, the last server, or both in that order. Any other chain of nodes without a leader, such as a metadata server and a second gateway,
-carries nothing, and the checker does not exempt it. Flooding would cover that, but would run on all nodes of a large cluster whenever it has no leader.
+At first an announcement passed only a metadata server, the last server, or both in that order. A chain such as a metadata server, a second gateway and the last server carried nothing.
+
+**Rule.** Every node repeats the announcements that it knows on its connections (`AnnouncementForwarder`): those to and between metadata servers, between gateways and storage servers,
+and between announcers and last servers. It opens none for this. The short-lived connections for repair and probes are not used.
+
+- **Bounded.** Every 250 ms, a node sends up to 8 entries on each of up to 16 connections, which it takes in turns. A hop therefore takes longer on a node with more connections or entries.
+  A node keeps 256 entries, each for 5 s, and a new one evicts the oldest.
+- **Idle in a healthy cluster.** Plain flooding would never end, because neighbors renew each other's entries. So an entry that the leader may lack travels as a call, which every node accepts.
+  A node without a leader calls all neighbors, and a node with one calls only the leader. All else is a notification, which a node with a leader accepts only from that leader.
+  Once all nodes have a leader and no server announces itself, no cycle is left: the entries expire and the timers stop. While any connected node lacks a leader, existing entries keep circulating.
+- **No new authority.** A gateway can supply a forwarded address, so a storage server does not treat it as verified for probes.
+
+A hop count would also end the flood, but limits the length of a chain and needs a new field. The answers to `find_leader` and `find_path` still carry the announcements, so the short paths do not wait for a turn.
 
 **Tests.** `SoleCopyTest`, from `IsolatedGatewayUsesAnAddedServerThatItReaches` on.

@@ -225,6 +225,10 @@ class ClientNode final : public Client,
     context_.GetSecondServerWatch().AddAnnouncedServer(server);
   }
 
+  void HandleForwardedServer(const AnnouncedServer& server) override {
+    HandleAnnouncedServer(server);
+  }
+
   void RequestServerReport() override { leader_.RequestHeartbeat(); }
 
   void CompleteHeldWrites() override { sessions_.CompleteHeldWrites(); }
@@ -297,7 +301,8 @@ class ClientNode final : public Client,
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
-    if (request.has_watch_server()) return HandleAnnouncedServer(request.watch_server());
+    if (request.has_watch_server())
+      return leader_.GetAnnouncementForwarder().HandleRequest(channel, request);
     Responder responder(channel, request);
     if (request.has_find_path())
       return proxy_.AnswerPathQuery(request.find_path(), std::move(responder));

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
+#include <iterator>
 
 #include "base/coverage.h"
 #include "metadata/cluster_metrics.h"
@@ -14,6 +16,7 @@
 #include "metadata/rules/store_relation.h"
 #include "metadata/state_snapshot.h"
 #include "protocol/announced_servers.h"
+#include "protocol/announcement_forwarder.h"
 #include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
 
@@ -21,6 +24,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kMeasurementDelayPerByte = 100us;
+constexpr std::array kForwardingRoles{pb::ROLE_METADATA, pb::ROLE_STORAGE, pb::ROLE_GATEWAY};
 
 // A member that skipped a command or a snapshot would diverge from the others.
 void ExitOnError(const Status& status) {
@@ -118,6 +122,13 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
                        [&](const auto& entry) { return entry.second.record.address() == address; });
   }
 
+  ChannelList ListAnnouncementChannels() const {
+    ChannelList channels = transport_.ListChannels();
+    for (const pb::Role role : {pb::ROLE_GATEWAY, pb::ROLE_STORAGE})
+      std::ranges::copy(listener_.ListChannels(role), std::back_inserter(channels));
+    return channels;
+  }
+
   Channel::Handlers CreateHandlers() {
     const auto on_frame = [this](Channel& channel, FrameType type, ByteSpan body) {
       if (type == FrameType::kPaxos && channel.GetPeer().role() == pb::ROLE_METADATA) {
@@ -180,7 +191,11 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       channel.Respond(request.id(), std::move(response));
     } else if (request.has_announce_server() && channel.GetPeer().role() == pb::ROLE_STORAGE) {
       announced_servers_.AddServer(channel.GetPeer().name(), request.announce_server());
+      forwarder_.AddServer(channel.GetPeer().name(), request.announce_server());
       channel.Respond(request.id(), pb::Response());
+    } else if (request.has_watch_server() &&
+               std::ranges::count(kForwardingRoles, channel.GetPeer().role()) != 0) {
+      forwarder_.HandleRequest(channel, request);
     } else if (leader_) {
       leader_->HandleRequest(channel, request);
     } else if (request.has_suspect() && channel.GetPeer().role() == pb::ROLE_GATEWAY &&
@@ -196,6 +211,10 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   mutable ThreadPool workers_{options_.worker_count};
   GlobalState state_;
   AnnouncedServers announced_servers_{node_.loop};
+  AnnouncementForwarder forwarder_{
+      node_.loop,
+      {.list_channels = [this] { return ListAnnouncementChannels(); },
+       .get_leader_name = [this] { return log_->GetLeaderAddress(); }}};
   bool is_superseded_ = false;
   MemberFeatureLevels member_levels_;
   size_t state_bytes_ = 0;

@@ -43,6 +43,13 @@ void PaxosTransport::CheckMember(const std::string& address) {
   if (!peer.channel || !peer.channel->IsOpen()) Connect(address, peer);
 }
 
+std::vector<std::shared_ptr<Channel>> PaxosTransport::ListChannels() const {
+  std::vector<std::shared_ptr<Channel>> channels;
+  channels.reserve(peers_.size());
+  for (const auto& [address, peer] : peers_) channels.push_back(peer.channel);
+  return channels;
+}
+
 void PaxosTransport::SendMessage(const std::string& address, std::string message) {
   Peer& peer = peers_[address];
   if (!peer.channel || node_.loop.GetTime() - peer.connect_time >= kReconnectInterval) {

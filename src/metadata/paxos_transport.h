@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "paxos/replicated_log.h"
 #include "protocol/channel.h"
@@ -21,6 +22,8 @@ class PaxosTransport final : public paxos::Transport {
 
   // Connects at once, to learn whether the member's process has exited.
   void CheckMember(const std::string& address);
+
+  std::vector<std::shared_ptr<Channel>> ListChannels() const;
 
  private:
   struct Peer {

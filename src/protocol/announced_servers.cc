@@ -1,19 +1,25 @@
 #include "protocol/announced_servers.h"
 
+#include <algorithm>
+
 namespace petal {
 namespace {
 
 constexpr Duration kAnnouncementLifetime = 5s;
 constexpr size_t kMaxAnnouncementCount = 256;
-constexpr size_t kMaxAnnouncedAddressSize = 300;
+constexpr size_t kMaxAnnouncedFieldSize = 300;
 
 }  // namespace
 
 void AnnouncedServers::AddServer(const std::string& name, const std::string& address) {
+  if (std::max(name.size(), address.size()) > kMaxAnnouncedFieldSize) return;
   if (!HasAddress(address)) {
     RemoveExpiredEntries();
-    if (entries_.size() == kMaxAnnouncementCount || address.size() > kMaxAnnouncedAddressSize)
-      return;
+    // Nodes without a leader renew each other's entries, so a full table may never shrink.
+    if (entries_.size() == kMaxAnnouncementCount) {
+      entries_.erase(std::ranges::min_element(
+          entries_, {}, [](const auto& entry) { return entry.second.receive_time; }));
+    }
   }
   entries_[address] = {name, loop_.GetTime()};
 }

@@ -69,6 +69,7 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
                 silence_timeout + jitter, has_stalled};
   const auto on_request = [this, address](Channel& channel, const pb::Request& request) {
     if (request.has_announce_leader()) HandleAnnouncement(channel, address);
+    if (request.has_watch_server() && on_watch_request_) on_watch_request_(channel, request);
   };
   if (on_announcement_) connection.channel->SetHandlers({.on_request = on_request});
   return connection.channel;
@@ -101,6 +102,12 @@ void LeaderFinder::RefreshConnections() {
           if (result.ok()) node.revocations.Add(result->leader_hint().revoked_serials());
         });
   }
+}
+
+ChannelList LeaderFinder::ListChannels() const {
+  ChannelList channels;
+  for (const auto& [path, connection] : connections_) channels.push_back(connection.channel);
+  return channels;
 }
 
 void LeaderFinder::ReportSilentLeader() {

@@ -36,6 +36,13 @@ class LeaderFinder {
     on_server_ = std::move(callback);
   }
 
+  // `callback` runs for each `watch_server` request on a kept connection.
+  void SetWatchCallback(std::function<void(Channel&, const pb::Request&)> callback) {
+    on_watch_request_ = std::move(callback);
+  }
+  // Returns the kept connections.
+  ChannelList ListChannels() const;
+
   // Makes the running or the next call of Connect return `tunnel`.
   void OfferTunnel(RoutedChannel tunnel);
   // Whether the last channel that Connect returned is a tunnel.
@@ -99,6 +106,7 @@ class LeaderFinder {
   Node& node_;
   AnnouncementCallback on_announcement_;
   std::function<void(const AnnouncedServer&)> on_server_;
+  std::function<void(Channel&, const pb::Request&)> on_watch_request_;
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   Route route_;

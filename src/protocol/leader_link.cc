@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/coverage.h"
 #include "protocol/routing/route_race.h"
@@ -28,13 +29,33 @@ LeaderLink::LeaderLink(Node& node, Delegate& delegate)
     : node_(node),
       delegate_(delegate),
       finder_(node, [this](const std::string& address) { FollowLeader(address); }),
+      forwarder_(
+          node.loop,
+          {.list_channels = [this] { return ListAnnouncementChannels(); },
+           .get_leader_name =
+               [this] { return HasRecentContact() ? channel_->GetPeer().name() : std::string(); },
+           .on_server = std::bind_front(&Delegate::HandleForwardedServer, &delegate)}),
       urgent_timeout_(node.GetTiming().ScaleLeaderTimeout(kMinUrgentTimeout)) {}
 
 void LeaderLink::Start() {
   finder_.SetServerCallback(std::bind_front(&Delegate::HandleAnnouncedServer, &delegate_));
+  finder_.SetWatchCallback(std::bind_front(&AnnouncementForwarder::HandleRequest, &forwarder_));
   tasks_.Spawn(MaintainSession());
   tasks_.Spawn(RefreshConnections());
   tasks_.Spawn(WatchPath());
+}
+
+bool LeaderLink::HasRecentContact() const {
+  const Timing& timing = node_.GetTiming();
+  return is_subscribed_ && node_.loop.GetTime() - GetContactTime() <
+                               timing.heartbeat_interval + timing.ScaleLeaderTimeout(kPathTimeout);
+}
+
+ChannelList LeaderLink::ListAnnouncementChannels() {
+  ChannelList channels = finder_.ListChannels();
+  if (finder_.UsesTunnel()) channels.push_back(channel_);
+  std::ranges::copy(delegate_.ListAnnouncementPeers(), std::back_inserter(channels));
+  return channels;
 }
 
 Task<> LeaderLink::WatchPath() {
@@ -252,6 +273,7 @@ void LeaderLink::ApplyClusterState(const pb::MapUpdate& update) {
 }
 
 void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
+  if (request.has_watch_server()) return forwarder_.HandleRequest(channel, request);
   if (!request.has_map_update()) return delegate_.HandleLeaderRequest(channel, request);
   // Registration has checked that the leader is not behind epoch_.
   ApplyClusterState(request.map_update());

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/announcement_forwarder.h"
 #include "protocol/identifiers.h"
 #include "protocol/leader_finder.h"
 #include "runtime/task.h"
@@ -25,8 +26,12 @@ class LeaderLink {
     virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
     virtual void HandleAnnouncedServer(const AnnouncedServer& /*server*/) {}
+    // Unlike in HandleAnnouncedServer, a gateway may have supplied the address.
+    virtual void HandleForwardedServer(const AnnouncedServer& /*server*/) {}
     // Returns the channels on which the peer serves AnswerPathQuery and ConnectForPeer.
     virtual ChannelList ListTunnelProxies() { return {}; }
+    // Returns the channels to storage servers and gateways for the AnnouncementForwarder.
+    virtual ChannelList ListAnnouncementPeers() { return ListTunnelProxies(); }
   };
 
   // A heartbeat follows this many views at once; the leader paces bulk changes by that.
@@ -83,7 +88,12 @@ class LeaderLink {
     return is_subscribed_ ? finder_.ConnectTransport(address) : nullptr;
   }
 
+  AnnouncementForwarder& GetAnnouncementForwarder() { return forwarder_; }
+
  private:
+  // Whether the node is subscribed, and no answer of the leader is overdue.
+  bool HasRecentContact() const;
+  ChannelList ListAnnouncementChannels();
   Task<> MaintainSession();
   Task<Status> RunSession();
   Task<> RefreshConnections();
@@ -101,6 +111,7 @@ class LeaderLink {
   Node& node_;
   Delegate& delegate_;
   LeaderFinder finder_;
+  AnnouncementForwarder forwarder_;
   std::shared_ptr<Channel> channel_;
   bool is_subscribed_ = false;
   bool was_refused_ = false;

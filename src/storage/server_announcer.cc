@@ -49,6 +49,7 @@ bool ServerAnnouncer::ReplaceTargets(const pb::AddressList& list) {
 
 void ServerAnnouncer::SendAnnouncements() {
   if (targets_.empty()) return metadata_connections_.clear();
+  forwarder_.AddServer(node_.name, address_);
   for (auto& [address, connection] : targets_)
     SendAnnouncement(connection, address, pb::ROLE_STORAGE);
   for (const std::string& address : node_.cluster.metadata_addresses)
@@ -60,11 +61,23 @@ void ServerAnnouncer::SendAnnouncement(ProbeConnection& connection, const std::s
                                        pb::Role role) {
   connection.Renew(node_, address, role);
   Channel& channel = *connection.GetChannel();
-  if (!channel.IsEstablished() || channel.GetPeer().feature_level() < kFeatureLevelV06) return;
+  if (!channel.IsEstablished()) {
+    channel.SetHandlers({.on_request = [this](Channel& self, const pb::Request& request) {
+      if (request.has_watch_server()) forwarder_.HandleRequest(self, request);
+    }});
+    return;
+  }
+  if (channel.GetPeer().feature_level() < kFeatureLevelV06) return;
   pb::Request request;
   request.set_announce_server(address_);
   // The answer keeps the connection from being renewed.
   channel.Call(request, kConnectTimeout, [](const CallResult&) {});
+}
+
+ChannelList ServerAnnouncer::ListChannels() const {
+  ChannelList channels;
+  for (const auto& [address, connection] : targets_) channels.push_back(connection.GetChannel());
+  return channels;
 }
 
 void ServerAnnouncer::ForwardAnnouncements(Channel& gateway) {

@@ -291,6 +291,8 @@ class StorageNode final : public StorageServer,
     const auto on_request = [this](Channel& self, const pb::Request& request) {
       if (request.has_find_path())
         return leader_.AnswerPathQuery(request.find_path(), Responder(self, request));
+      if (request.has_watch_server())
+        return leader_.GetAnnouncementForwarder().HandleRequest(self, request);
       if (self.GetPeer().role() != pb::ROLE_STORAGE) return HandleLeaderRequest(self, request);
       if (!request.has_announce_server())
         return HandlePeerRequest(request, Responder(self, request));
@@ -318,6 +320,13 @@ class StorageNode final : public StorageServer,
 
   ChannelList ListTunnelProxies() override { return listener_.ListChannels(pb::ROLE_GATEWAY); }
 
+  ChannelList ListAnnouncementPeers() override {
+    ChannelList channels = announcer_.ListChannels();
+    for (const pb::Role role : {pb::ROLE_GATEWAY, pb::ROLE_STORAGE})
+      std::ranges::copy(listener_.ListChannels(role), std::back_inserter(channels));
+    return channels;
+  }
+
   // A gateway that reaches this server only through a relay extends other servers' tunnels to it.
   std::unique_ptr<Stream> ConnectForGateway(const std::string& address) {
     return address == options_.address ? node_.network.ConnectTransport(address)
@@ -329,6 +338,8 @@ class StorageNode final : public StorageServer,
       announcer_.ForwardAnnouncements(channel);
       return leader_.AnswerPathQuery(request.find_path(), Responder(channel, request));
     }
+    if (request.has_watch_server())
+      return leader_.GetAnnouncementForwarder().HandleRequest(channel, request);
     if (request.has_request_space()) {
       return write_limits_.ForwardSpaceRequest(channel.GetPeer().name(), request,
                                                Responder(channel, request));
@@ -508,7 +519,8 @@ class StorageNode final : public StorageServer,
   ChannelListener listener_;
   LeaderLink leader_;
   PeerProber prober_{node_, leader_};
-  ServerAnnouncer announcer_{node_, options_.address, booted_stores_};
+  ServerAnnouncer announcer_{node_, options_.address, booted_stores_,
+                             leader_.GetAnnouncementForwarder()};
   RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
   DeviceChanger device_changer_{node_.loop, host_, stores_, *this};
   bool is_stopping_ = false;

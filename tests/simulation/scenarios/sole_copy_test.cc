@@ -2,7 +2,6 @@
 // server.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/channel.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -65,6 +64,38 @@ class SoleCopyTest : public MirrorScenarioWithServers<2>,
     MetadataNode& follower = members[cluster_.FindLeader() == &members[0] ? 1 : 0];
     cluster_.SplitNetwork({&GetGateway(0), left_, &follower});
     return follower;
+  }
+
+  // Returns the number of `watch_server` requests that all nodes send in the next 2 s.
+  size_t CountForwardedAnnouncements() {
+    const auto request_count = std::make_shared<size_t>(0);
+    network_.GetOptions().filter_output = [request_count](const std::string&, std::string& bytes) {
+      if (bytes.size() < sizeof(FrameHeader)) return std::string();
+      const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+      const ByteSpan body = AsBytes(bytes).subspan(sizeof(header));
+      if (body.size() < header.body_size) return std::string();
+      pb::Request request;
+      if (header.type == FrameType::kRequest && ParseMessage(body, request) &&
+          request.has_watch_server())
+        ++*request_count;
+      return std::exchange(bytes, {});
+    };
+    simulation_.RunFor(2s);
+    return *request_count;
+  }
+
+  // Expects two copies during the partition, and no forwarding after it.
+  void AddServerAndExpectForwarding() {
+    cluster_.AddStorageNode();
+    simulation_.RunFor(3s);
+    ASSERT_NE(network_.CountConnections("gateway-0", "storage-2"), 0U);
+    EXPECT_GT(CountForwardedAnnouncements(), 0U);
+    cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+    ASSERT_OK(RunRequest({GetParam()}, 20s));
+    network_.Heal();
+    right_->Start();
+    simulation_.RunFor(30s);
+    EXPECT_EQ(CountForwardedAnnouncements(), 0U);
   }
 
   // Then starts gateway-1 if it is stopped, and expects two copies of a request.
@@ -307,20 +338,22 @@ TEST_P(SoleCopyTest, SecondGatewayCarriesTheTunnelOfTheLastServer) {
 }
 
 // The only path leads through a metadata server, gateway-1 and the last server.
-TEST_P(SoleCopyTest, KnownBugGatewayWithoutALeaderPassesNoAnnouncementOn) {
+TEST_P(SoleCopyTest, GatewayWithoutALeaderForwardsAnAnnouncement) {
   const SimulatedNode& follower = CutLastServerAndFollowerFromLeader();
   network_.Heal();
   cluster_.SplitNetwork({&GetGateway(0), &GetGateway(1), left_, &follower});
   network_.Partition({follower.GetName()}, {"gateway-0", left_->GetName()});
   network_.Partition({"storage-2"}, {"gateway-1", left_->GetName()});
-  cluster_.AddStorageNode();
-  simulation_.RunFor(20s);
-  const bool is_contacted = network_.CountConnections("gateway-0", "storage-2") != 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_contacted), "is_contacted");
-  network_.Heal();
-  simulation_.RunFor(2s);
-  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
-  ASSERT_OK(RunRequest({GetParam()}));
+  AddServerAndExpectForwarding();
+}
+
+// The only path leads through the leader, gateway-1 and a metadata server without a leader.
+TEST_P(SoleCopyTest, GatewayWithALeaderForwardsAnAnnouncement) {
+  const SimulatedNode& follower = CutLastServerAndFollowerFromLeader();
+  network_.UnblockLink("gateway-1", follower.GetName());
+  network_.UnblockLink(follower.GetName(), "gateway-1");
+  network_.Partition({"storage-2"}, {"gateway-1", left_->GetName(), follower.GetName()});
+  AddServerAndExpectForwarding();
 }
 
 // See journal/bugs/isolated-gateway-misses-added-server.md.
