@@ -11,14 +11,15 @@ continues on B without that write. When A returned, its sync replaced the block 
 | Write an undo record with each write. | Doubles the written data. |
 | **Keep the replaced location until the write is acknowledged.** | Chosen. The store is copy-on-write, so this writes nothing more. |
 
-**Fix.** Each replica keeps up to 1,024 locations that its writes above the watermark have freed, until the watermark passes them or its sync ends.
+**Fix.** Each replica keeps up to 8,192 locations that its writes and trims above the watermark have freed, until the watermark passes them or its sync ends.
 Replay finds them again, and checkpoints restate them. The repair of a damaged record searches these blocks by checksum, in its own store and in
 the other replicas, so an expelled replica can supply one too.
 
-**Limits.** The list gives way where it would cost availability or an unbounded amount:
+**Still open.** The same three faults lose the block in these cases:
 
 - A device without any other free block reuses these locations.
-- It omits trims, and the blocks beyond 4 MiB of one segment's unacknowledged writes.
+- The list omits a trim of over 32 MiB in one segment, and the blocks beyond 32 MiB of a segment's unacknowledged requests.
+- The release after a trim or a large write is not logged. After a restart, its outdated entry can displace another replica's entry for the same location.
 - A checkpoint omits it on a device below format version 3, or whose log has overflowed. A restart then loses it, if that checkpoint followed the write.
 
 **Tests.** `AbandonedOverwriteTest`, `ReplacedBlocksTest`.

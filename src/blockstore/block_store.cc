@@ -270,6 +270,17 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     blockstore::ReadReplacedRecords(reader_, segment, state_.GetReplica(segment),
                                     std::move(damaged), std::move(on_done));
   }
+  void ReleaseReplacedBlocks(SegmentId segment, Version watermark) override {
+    const Replica& replica = state_.GetReplica(segment);
+    const auto& entries = replica.replaced_blocks.GetEntries();
+    const size_t former_count = entries.size();
+    // A few overwritten blocks can wait for the next write, whose release a replay repeats.
+    const bool ends_with_trim =
+        !replica.changes.empty() && replica.changes.back().kind == ChangeKind::kZero;
+    if (former_count <= (ends_with_trim ? 0 : FreeSpaceMap::kMaxRunLength)) return;
+    state_.ReleaseReplacedBlocks(segment, watermark, space_.GetFreeQueue());
+    if (entries.size() < former_count) discarder_.HandleMutation();
+  }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
     std::vector<BlockRecord> records;
     const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {

@@ -232,6 +232,9 @@ class BlockStore {
   virtual void ReadReplacedRecords(SegmentId segment, std::vector<BlockRecord> damaged,
                                    RecordsCallback on_done) = 0;
 
+  // The owner has acknowledged its writes up to `watermark`, so their replaced data is not needed.
+  virtual void ReleaseReplacedBlocks(SegmentId segment, Version watermark) = 0;
+
   // Queries. They require that the index of their blocks is resident. Those that return a prefix
   // require that only of the first block, and end where the index is not resident. A resident index
   // stays so until control returns to the event loop. See also index_loading.h.

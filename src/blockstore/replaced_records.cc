@@ -13,7 +13,7 @@ bool MayBeReplaced(const Replica& replica, uint64_t block) {
       replica.changes, [&](const Change& each) { return each.version <= entries.back().version; }));
   for (uint64_t block_count = 0;
        change != replica.changes.rend() && block_count < 2 * ReplacedBlocks::kMaxCount; ++change) {
-    if (change->kind != ChangeKind::kWrite) continue;
+    if (!ReplacedBlocks::CoversChange(*change)) continue;
     if (change->blocks.begin <= block && block < change->blocks.end) return true;
     block_count += change->blocks.GetCount();
   }

@@ -143,11 +143,12 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
 }
 
 void StoreState::RetainReplacedBlocks(Replica& replica, FreeQueue& freed) {
-  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, freed);
+  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, replica.progress.acknowledged,
+                                              freed);
   if (replaced_.IsEmpty()) return;
   // The record of a leaf does not tell which mutation has freed a location.
   if (RetainsReplacedBlocks(replica.progress) && !replica.changes.empty() &&
-      replica.changes.back().kind == ChangeKind::kWrite) {
+      ReplacedBlocks::CoversChange(replica.changes.back())) {
     replica.replaced_blocks.AddLocations(replaced_, replica.progress.last, freed);
   }
   replaced_.Drain([&freed](Location location) { freed.Add({location}); });
@@ -165,13 +166,20 @@ void StoreState::ApplyReplacedImage(ByteReader& reader, Replica& replica, FreeQu
 void StoreState::ReserveReplacedBlocks(FreeSpaceMap& free_space) {
   for (const auto& [segment, replica] : replicas_) {
     replica->replaced_blocks.RemoveEntries([&](const ReplacedBlocks::Entry& entry) {
-      // The log does not record FreeReplacedBlocks.
+      // The log does not record ReleaseReplacedBlocks and FreeReplacedBlocks.
       const bool is_reused = free_space.CountFreeBlocksAt(entry.location, 1) == 0;
       if (!is_reused) free_space.Take({entry.location, 1});
       replaced_block_count_ -= is_reused ? 1 : 0;
       return is_reused;
     });
   }
+}
+
+void StoreState::ReleaseReplacedBlocks(SegmentId segment, Version watermark, FreeQueue& freed) {
+  Replica& replica = *replica_lookup_.at(segment);
+  AddToTotals(segment, replica, -1);
+  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, watermark, freed);
+  AddToTotals(segment, replica, 1);
 }
 
 void StoreState::FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
@@ -348,7 +356,8 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
   if (type == RecordType::kWriteRecords) {
     if (!ApplyInstall(blocks, reader, replica, freed)) return false;
   } else if (type == RecordType::kZero) {
-    ApplyToIndex({type, blocks, {stamp.layer}}, {}, replica, freed);
+    const bool is_retained = blocks.GetCount() <= ReplacedBlocks::kMaxCount;
+    ApplyToIndex({type, blocks, {stamp.layer}}, {}, replica, is_retained ? replaced_ : freed);
   } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
     return false;
   } else {

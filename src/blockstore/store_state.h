@@ -78,6 +78,8 @@ class StoreState {
 
   // After a replay, takes the locations of all ReplacedBlocks from `free_space`.
   void ReserveReplacedBlocks(FreeSpaceMap& free_space);
+  // See BlockStore::ReleaseReplacedBlocks.
+  void ReleaseReplacedBlocks(SegmentId segment, Version watermark, FreeQueue& freed);
   // Frees those from batches below `batch_number_limit`.
   void FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space);
 

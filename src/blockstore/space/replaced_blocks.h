@@ -13,7 +13,8 @@ namespace petal::blockstore {
 // identifies the data by a checksum. See journal/bugs/abandoned-overwrite.md.
 class ReplacedBlocks {
  public:
-  static constexpr size_t kMaxCount = 1024;
+  // The blocks of the largest request.
+  static constexpr size_t kMaxCount = 8192;
 
   struct Entry {
     // The replica's last write when the location was freed, and the batch that freed it.
@@ -21,6 +22,12 @@ class ReplacedBlocks {
     uint64_t batch_number = 0;
     Location location = 0;
   };
+
+  // Returns whether the locations that `change` frees are kept.
+  static bool CoversChange(const Change& change) {
+    return change.kind != ChangeKind::kRepair && change.blocks.GetCount() != 0 &&
+           change.blocks.GetCount() <= kMaxCount;
+  }
 
   // Oldest first.
   const std::vector<Entry>& GetEntries() const { return entries_; }
@@ -34,11 +41,10 @@ class ReplacedBlocks {
   }
 
   // A replica with a gap keeps its entries, because its sync may still revert their writes.
-  void ReleaseAcknowledged(const ReplicaProgress& progress, FreeQueue& freed) {
+  void ReleaseAcknowledged(const ReplicaProgress& progress, Version watermark, FreeQueue& freed) {
     if (!progress.IsComplete()) return;
     auto end = entries_.begin();
-    for (; end != entries_.end() && end->version <= progress.acknowledged; ++end)
-      freed.Add({end->location});
+    for (; end != entries_.end() && end->version <= watermark; ++end) freed.Add({end->location});
     entries_.erase(entries_.begin(), end);
     if (entries_.empty() && entries_.capacity() > kMaxUnusedCapacity) entries_.shrink_to_fit();
   }

@@ -494,6 +494,7 @@ bool Replica::HasUnreportedDamage() const {
 void Replica::TrimChanges() {
   const ChangeLog& changes = GetChanges();
   if (!IsMember() || IsSealed() || changes.empty()) return;
+  if (IsCurrent()) store_.GetBlocks().ReleaseReplacedBlocks(id_, highest_watermark_);
   // A merge may have to continue from the bypassed replica, which lacks every write of the run.
   if (entry_->IsMerging() && !GetProgress().IsComplete()) return;
   ReplicaProgress progress = GetProgress();

@@ -53,6 +53,13 @@ TEST_P(AbandonedOverwriteTest, BlockIsRestoredByAnExpelledServer) {
   RestartOwnerAndCheckCopies(2 * kAbsenceLimit);
 }
 
+TEST_P(AbandonedOverwriteTest, BlockIsRestoredAfterAnAbandonedTrim) {
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, 8 * GetParam()}));
+  left_->PowerOff();
+  RestartOwnerAndCheckCopies(5s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Lengths, AbandonedOverwriteTest, testing::Values(512, kBlockSize));
 
 }  // namespace

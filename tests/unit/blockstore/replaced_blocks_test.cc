@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -25,6 +27,13 @@ class ReplacedBlocksTest : public StoreFixture, public testing::WithParamInterfa
                                AsBytes(MakeBlocks(value))),
               absl::OkStatus());
     ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+
+  void TrimAfterWatermark(BlockRange blocks) {
+    ++sequence;
+    ASSERT_EQ(GetStore().Zero(kSegment, {{1, sequence}, {1, sequence - 1}}, blocks),
+              absl::OkStatus());
+    host.GetSimulation().RunFor(1s);
   }
 
   // Reuses the freed locations.
@@ -63,6 +72,21 @@ TEST_P(ReplacedBlocksTest, DataStaysOverCheckpoints) {
   ASSERT_EQ(host.Restart(), absl::OkStatus());
   WriteOtherSegment(8);
   EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+}
+
+TEST_P(ReplacedBlocksTest, TrimmedDataStaysUntilItIsReleased) {
+  WriteAfterWatermark(0, 1);
+  TrimAfterWatermark({0, 64});
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  GetStore().ReleaseReplacedBlocks(kSegment, {1, sequence});
+  EXPECT_TRUE(ReadReplacedData().empty());
+}
+
+TEST_P(ReplacedBlocksTest, KnownBugLargeTrimKeepsNoData) {
+  WriteAfterWatermark(0, 1);
+  TrimAfterWatermark(kAllBlocks);
+  const bool is_kept = !ReadReplacedData().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 INSTANTIATE_TEST_SUITE_P(Indexes, ReplacedBlocksTest, testing::Bool());
