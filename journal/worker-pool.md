@@ -146,3 +146,20 @@ The same method, on real files. CPU times are the gateway's plus the servers'.
 
 Wrong guess: that larger batches from the gateway would save a third of the CPU time with 8 disks. The servers' share did not fall. The commit
 "Choose how a gateway thread waits from its load" has that code.
+
+## Workers must prove their gain
+
+At a fixed 82,000 IOPS on 12 servers, the gateway used 5.6 to 8.7 cores, where 0.5.0 used 2.0. Workers ended only below three quarters of the rate
+at which they had started, so a steady load kept them. An idle 32-CPU virtual machine ran `bench/io-path --seconds 1 --data-mib 128` three times on files,
+with parts switched off. The table has median rates, and the gateway's CPU µs per request. The disk's own rate varied by a factor of 1.9.
+
+| load | 0.5.0 | earlier policy | without polling above 8,000 IOPS | also without workers and the intent log |
+|---|---|---|---|---|
+| 60/40 at depth 16 | 8,300 (54) | 21,000 (47) | 19,000 (42) | 16,000 (48) |
+| 60/40, four connections | 74,000 (16) | 86,000 (37) | 90,000 (34) | 78,000 (12) |
+| 1 MiB reads of 8 disks | 2,014 (1,268) | 2,125 (2,411) | 2,115 (2,483) | 2,233 (894) |
+| 60/40 at a fixed 50,000 | (38) | (40) | (38) | (38) |
+
+The workers now stay only while the rate is 1.2 times that of the saturated loop. A trial without a gain lasts 120 ms, and is repeated after a delay
+that doubles up to 8 s. The polling was removed: its gain is within the noise, and it keeps a thread busy at any load above 8,000 IOPS.
+Long NBD replies reach a worker without a copy. None of these three changes was measured alone.
