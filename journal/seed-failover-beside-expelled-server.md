@@ -23,6 +23,7 @@ The rest is about 250 ms of election, the registration, and the peer's probe of 
 and holds its writes if it answers.
 
 **Why it is open at level 2.** A gateway of 0.5.0 holds no writes, so only the leader's wait prevents one copy.
-That wait needs no failure of the leader at the same time. A leader that was elected during the outage has no gateway's report, and so counts the expelled server as isolated.
+A leader that was elected during the outage has no gateway's report, and so counts the expelled server as isolated.
+While only two servers are up, it now probes that server every second, so the wait remains only if the leader fails at the same time (seed 78 at level 2).
 
-**Tests.** `last_server_failover_test.cc` has two expected failures, and checks the bounds at level 3.
+**Tests.** `last_server_failover_test.cc` has an expected failure, and checks the bounds at level 3.

@@ -71,21 +71,18 @@ TEST_F(LastServerFailoverTest, KillMeetsTheBoundOnASlowNetwork) {
   EXPECT_LT(MeasureMaxLatencyMs(&SimulatedNode::Kill), kKillBoundMs);
 }
 
-// For the expected failures, see journal/seed-failover-beside-expelled-server.md.
+// For the expected failure, see journal/seed-failover-beside-expelled-server.md.
 TEST_F(LastServerFailoverAtLevel2Test, KnownBugFailoverExceedsItsBoundDuringAnUpgrade) {
   const double latency_ms = MeasureMaxLatencyMs(&SimulatedNode::PowerOff);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, kSilenceBoundMs), "latency_ms");
   EXPECT_LT(latency_ms, 1200);
 }
 
-TEST_F(LastServerFailoverAtLevel2Test, KnownBugFailoverExceedsItsBoundUnderALaterLeader) {
+TEST_F(LastServerFailoverAtLevel2Test, KillMeetsTheBoundUnderALaterLeader) {
   cluster_.FindLeader()->Kill();
   simulation_.RunFor(35s);
   right_->Kill();
-  const Status status = RunRequest(kWriteFirstBlock, 75ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
-  EXPECT_TRUE(
-      simulation_.RunUntil([&] { return GetGateway(0).ListPendingRequests().empty(); }, 500ms));
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 75ms));
 }
 
 }  // namespace

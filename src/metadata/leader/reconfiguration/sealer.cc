@@ -1,6 +1,7 @@
 #include "metadata/leader/reconfiguration/sealer.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/coverage.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kSparePollInterval = 20ms;
+constexpr Duration kExpelledStorePollInterval = 1s;
 // From the start of the term, for a server that the previous leader knew to be down.
 constexpr Duration kReturnTimeout = 3s;
 // From the start of an attempt, for an isolated member that has not answered through the owner.
@@ -242,6 +244,26 @@ bool Sealer::MayOwnerReachMember(const SealAttempt& attempt, const SegmentConfig
     may_reach |= liveness == Liveness::kUp || (liveness == Liveness::kUnknown && !is_overdue);
   }
   return may_reach;
+}
+
+Task<> Sealer::PollExpelledStores() {
+  const GlobalState& state = context_.state;
+  while (state.feature_level < kFeatureLevelV06) {
+    co_await Sleep(context_.node.loop, kExpelledStorePollInterval);
+    std::set<ServerId> up_servers;
+    std::vector<StoreId> isolated_stores;
+    for (const auto& [id, store] : state.stores) {
+      if (parts_.monitor.IsUp(id)) up_servers.insert(store.record.server());
+      if (store.record.is_expelled() &&
+          parts_.monitor.GetExclusions(id).Contains(ExclusionReason::kIsolated))
+        isolated_stores.push_back(id);
+    }
+    if (up_servers.size() != 2 || isolated_stores.empty()) continue;
+    for (const auto& [id, disk] : state.disks) {
+      if (parts_.gateways.FindSession(disk.record.owner(), id) == nullptr) continue;
+      for (const StoreId store : isolated_stores) relay_.PollStore(id, store);
+    }
+  }
 }
 
 Task<bool> Sealer::WaitForLease(SealAttempt& attempt, Time lease_end) {

@@ -15,7 +15,9 @@ class Sealer {
       : parts_(parts),
         relay_(relay),
         rules_(rules),
-        catch_up_stage_(context_, caller_, rules, losses) {}
+        catch_up_stage_(context_, caller_, rules, losses) {
+    tasks_.Spawn(PollExpelledStores());
+  }
 
   // Activates a config that follows the facts. A change that cannot be sealed demotes nobody. With
   // `is_owner_silent`, replicas that are down may still serve the owner.
@@ -32,6 +34,9 @@ class Sealer {
   bool MayFindSpareLater(const SegmentConfig& config) const;
   // Returns whether an isolated member that `bypass` removes may still take the owner's writes.
   bool MayOwnerReachMember(const SealAttempt& attempt, const SegmentConfig& bypass);
+  // During an upgrade, keeps the verdicts of MayOwnerReachMember ready while one failure would
+  // leave one server.
+  Task<> PollExpelledStores();
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
   void RecordWatermark(const SealAttempt& attempt);
   // Returns false if the change has become obsolete in the meantime.
@@ -44,6 +49,7 @@ class Sealer {
   ReplicaCaller caller_{parts_, relay_, rules_};
   SealStage seal_stage_{parts_, caller_, rules_};
   CatchUpStage catch_up_stage_;
+  TaskScope tasks_;
 };
 
 }  // namespace petal
