@@ -17,6 +17,7 @@ using DataMode = StoreDriver::DataMode;
 struct Options {
   std::string directory = ".";
   std::string memory_directory = "/dev/shm";
+  std::string log_image_path;
   uint64_t device_mib = 1024;
   uint64_t index_gib = 128;
   uint64_t index_memory_kib = 0;
@@ -295,6 +296,7 @@ void MeasureScale(const Options& options) {
     fmt::print("restart: {:.2f} s, {:.2f} s CPU, {} MiB read, {} MiB resident\n", result.seconds,
                result.cpu_seconds, result.read_bytes / kMiB, result.resident_bytes / kMiB);
   }
+  if (!options.log_image_path.empty()) driver.SaveLogImage(options.log_image_path);
 }
 
 void MeasureMisses(const Options& options) {
@@ -416,6 +418,8 @@ int main(int argc, char** argv) {
   app.add_option("--stride", options.stride, "`scale` writes one in this many blocks")
       ->check(CLI::Range(1, 1000));
   app.add_option("--snapshots", options.snapshot_count, "For `scale`")->check(CLI::Range(0, 512));
+  app.add_option("--log-image", options.log_image_path,
+                 "`scale` saves its device there as a sparse file, without data and leaves");
   int descriptor = -1;
   app.add_option("--open-descriptor", descriptor)->group("");
   CLI11_PARSE(app, argc, argv);
