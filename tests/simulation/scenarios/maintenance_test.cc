@@ -7,9 +7,11 @@ namespace {
 
 class MaintenanceScenario : public ProblemScenario {
  protected:
-  MaintenanceScenario(size_t storage_count, uint32_t copy_count)
+  MaintenanceScenario(size_t storage_count, uint32_t copy_count, size_t drive_count = 1)
       : ProblemScenario(
             {.storage_count = storage_count,
+             .min_drive_count = drive_count,
+             .max_drive_count = drive_count,
              .cluster = {.timing = {.expulsion_timeout = 150s}, .default_copy_count = copy_count}},
             /*slot_count=*/copy_count == 2 ? 2 : 4) {}
 
@@ -102,6 +104,41 @@ TEST_F(TwoServerMaintenanceTest, ServerKeepsTheSecondCopyUntilItStops) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(1);
   left_->Kill();
   ASSERT_OK(WriteDisk());
+}
+
+// The parameter is whether the server has restarted before its drive dies.
+class DriveFailureInMaintenanceTest : public MaintenanceScenario,
+                                      public testing::WithParamInterface<bool> {
+ protected:
+  DriveFailureInMaintenanceTest()
+      : MaintenanceScenario(/*storage_count=*/4, /*copy_count=*/2, /*drive_count=*/2) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Restart, DriveFailureInMaintenanceTest, testing::Bool());
+
+TEST_P(DriveFailureInMaintenanceTest, DriveIsRemirroredOnceItsServerRunsWithoutIt) {
+  const size_t drive_index =
+      left_->GetStores()[0]->GetUsedBytes({.disk = 1, .index = 0}) == 0 ? 1 : 0;
+  ASSERT_OK(SetMaintenance(*left_, 2h));
+  if (GetParam()) {
+    left_->PowerOff();
+    simulation_.RunFor(160s);
+    left_->Start();
+    simulation_.RunFor(5s);
+  }
+  EXPECT_FALSE(HasReached("metadata.move_slots"));
+  left_->GetDrives()[drive_index]->SetHung(true);
+  simulation_.RunFor(140s);
+  EXPECT_TRUE(HasReached("metadata.early_evacuation"));
+  EXPECT_FALSE(HasReached("metadata.expel"));
+  simulation_.RunFor(100s);
+  EXPECT_TRUE(HasReached("metadata.expel"));
+  // A new home on the same server has to wait for its restart.
+  left_->Kill();
+  left_->Start();
+  simulation_.RunFor(30s);
+  EXPECT_EQ(CountReplicas("current"), 2);
+  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

@@ -15,14 +15,16 @@ constexpr size_t kMinUpServerCount = 3;
 
 }  // namespace
 
-bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
+bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers,
+                                   const std::set<StoreId>& failed_stores, size_t up_server_count) {
   const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
   const Time now = context_.GetTime();
   bool has_changed = false;
   for (auto& [id, store] : context_.placement.stores) {
-    const bool is_lost =
-        !store.is_leaving && monitor_.GetExclusions(id).GetUnplannedAbsence(now) > delay &&
-        up_server_count >= kMinUpServerCount && !held_servers.contains(store.server);
+    const bool is_overdue = held_servers.contains(store.server)
+                                ? failed_stores.contains(id)
+                                : monitor_.GetExclusions(id).GetUnplannedAbsence(now) > delay;
+    const bool is_lost = !store.is_leaving && is_overdue && up_server_count >= kMinUpServerCount;
     if (std::exchange(store.is_presumed_lost, is_lost) == is_lost) continue;
     has_changed = true;
     if (!is_lost) continue;

@@ -14,9 +14,10 @@ class EarlyEvacuation {
   EarlyEvacuation(LeaderContext& context, const StoreMonitor& monitor)
       : context_(context), monitor_(monitor) {}
 
-  // Sets PlacementStore::is_presumed_lost, but not on `held_servers`. Returns whether the planner
-  // has new work.
-  bool UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count);
+  // Sets PlacementStore::is_presumed_lost, but on `held_servers` only for `failed_stores`. Returns
+  // whether the planner has new work.
+  bool UpdateStores(const std::set<ServerId>& held_servers, const std::set<StoreId>& failed_stores,
+                    size_t up_server_count);
 
   // Returns the slots that have moved off the stores that came back since the last call, and whose
   // data those still hold.

@@ -105,6 +105,7 @@ Task<> MembershipManager::UpdateExpulsions() {
   std::set<ServerId> down_servers;
   std::set<ServerId> up_servers;
   std::set<ServerId> long_held_servers;
+  std::set<StoreId> failed_stores;  // Of running servers in maintenance.
   double up_capacity_bytes = 0;
   for (const auto& [id, store] : state.stores) {
     const ServerId server = store.record.server();
@@ -116,7 +117,12 @@ Task<> MembershipManager::UpdateExpulsions() {
       if (monitor_.GetFacts(id).MayJoin() && !is_long_unstable && !store.record.is_replaced())
         returned[server].push_back(id);
     } else if (const Exclusion* absence = monitor_.GetExclusions(id).FindAbsence()) {
-      if (state.servers.at(server).maintenance_epoch() != 0) continue;
+      if (state.servers.at(server).maintenance_epoch() != 0) {
+        const Duration failure_time = maintenance_.GetDeviceFailureTime(id);
+        if (failure_time > GetEvacuationDelay(context_.node.GetTiming())) failed_stores.insert(id);
+        if (failure_time > timeout) overdue[server].push_back(id);
+        continue;
+      }
       if (monitor_.IsDown(id)) down_servers.insert(server);
       const Duration absence_time = context_.GetTime() - absence->start_time;
       if (absence_time > timeout || is_long_unstable) overdue[server].push_back(id);
@@ -135,7 +141,8 @@ Task<> MembershipManager::UpdateExpulsions() {
     if (server.maintenance_epoch() != 0) postponed_servers.insert(id);
   }
 
-  if (early_evacuation_.UpdateStores(postponed_servers, up_servers.size())) RequestPlanning();
+  if (early_evacuation_.UpdateStores(postponed_servers, failed_stores, up_servers.size()))
+    RequestPlanning();
   for (const bool is_expelled : {true, false}) {
     for (const auto& entry : is_expelled ? overdue : returned) {
       if (held_servers_.contains(entry.first) || !state.servers.contains(entry.first)) continue;

@@ -38,6 +38,18 @@ const ServerMaintenance::Recall* ServerMaintenance::FindRecall(
              : nullptr;
 }
 
+Duration ServerMaintenance::GetDeviceFailureTime(StoreId store) const {
+  const Time now = context_.GetTime();
+  const Exclusion* absence = monitor_.GetExclusions(store).FindAbsence();
+  if (absence == nullptr) return Duration::zero();
+  Time up_time = now;
+  for (const StoreId other : ListStores(context_.state.GetServerOf(store).id())) {
+    if (monitor_.IsUp(other))
+      up_time = std::min(up_time, monitor_.GetExclusions(other).change_time);
+  }
+  return now - std::max(absence->start_time, up_time);
+}
+
 void ServerMaintenance::UpdateExclusions(const std::vector<StoreId>& stores) {
   const GlobalState& state = context_.state;
   for (const StoreId store : stores) {

@@ -20,6 +20,9 @@ class ServerMaintenance {
 
   // Answers set_maintenance. Returns Unavailable until the server's work is handed over.
   Task<Status> HandleRequest(const pb::AdminRequest& request, pb::AdminResponse& response);
+  // Returns for how long `store` has been absent while another store of its server is up. A
+  // maintenance does not cover that time.
+  Duration GetDeviceFailureTime(StoreId store) const;
   // Starts or ends the kMaintenance exclusions of `stores`. Call it after their heartbeat.
   void UpdateExclusions(const std::vector<StoreId>& stores);
 
