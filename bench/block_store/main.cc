@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <fstream>
 #include <map>
 #include <numeric>
 
@@ -299,6 +300,19 @@ void MeasureScale(const Options& options) {
   if (!options.log_image_path.empty()) driver.SaveLogImage(options.log_image_path);
 }
 
+// The checksums of the log depend only on the XOR of the two halves of the UUID.
+void ReplaceImageUuid(const Options& options) {
+  std::fstream image(options.log_image_path, std::ios::in | std::ios::out | std::ios::binary);
+  std::array<uint8_t, kBlockSize> block = {};
+  char* const bytes = reinterpret_cast<char*>(block.data());
+  PETAL_CHECK(image.read(bytes, kBlockSize).good());
+  auto superblock = LoadStruct<Superblock>(block);
+  const uint64_t mask = std::random_device()();
+  for (uint64_t& half : superblock.uuid) half ^= mask;
+  EncodeSuperblock(superblock, block);
+  for (Location i = 0; i < kSuperblockCount; ++i) PETAL_CHECK(image.write(bytes, kBlockSize).good());
+}
+
 void MeasureMisses(const Options& options) {
   StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
   LimitIndexMemory(driver, options);
@@ -394,6 +408,7 @@ int main(int argc, char** argv) {
       {"first-writes", MeasureFirstWrites},
       {"memory", MeasureMemory},
       {"misses", MeasureMisses},
+      {"new-uuid", ReplaceImageUuid},
       {"restart", MeasureRestart},
       {"scale", MeasureScale},
       {"sequential", MeasureSequentialReads}};

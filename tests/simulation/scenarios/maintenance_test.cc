@@ -133,10 +133,6 @@ TEST_P(DriveFailureInMaintenanceTest, DriveIsRemirroredOnceItsServerRunsWithoutI
   EXPECT_FALSE(HasReached("metadata.expel"));
   simulation_.RunFor(100s);
   EXPECT_TRUE(HasReached("metadata.expel"));
-  // A new home on the same server has to wait for its restart.
-  left_->Kill();
-  left_->Start();
-  simulation_.RunFor(30s);
   EXPECT_EQ(CountReplicas("current"), 2);
   ASSERT_OK(ReadDisk());
 }
