@@ -56,10 +56,14 @@ in the store instead of 1.2-2.0. Two clusters in memory that ran `bench/index-me
 ratios of 1.00, 0.93 and 0.82. An index that is small enough to stay unpaged takes the old path.
 
 **No stall over 60 ms.** `bench/full-server` completed with every read verified, but the machine's load hid the stalls. At a load of 90, each phase had 80 to 104 ms,
-and the scrub 956 ms. At 190, they had 213 to 1,130 ms, and the scrub 722. The scrub's stall is not diagnosed.
+and the scrub 956 ms. At 190, they had 213 to 1,130 ms, and the scrub 722.
 
-**Repair of a leaf from a peer.** If both copies are damaged, the device is dead. A simulated drive with half of its blocks damaged
-showed that, so the episode that needs the drive to stay up spares one copy.
+On an idle machine, the scrub stalls 17 ms with devices in memory and 72 to 86 ms on files, so the long stalls came from the machine's load. Stack samples of
+event-loop iterations showed work that grows with a thread's replicas, and none that grows with their data, on devices of 200 MiB: `LocalStore::Sweep` of all stores
+at once (24 to 32 ms of CPU), `ScanReplicas` in heartbeats (the same), and a returning server's first map (120 ms). Four threads bring the return from 110 to 22 ms.
+
+**A start within 10 s on one thread.** The replay of a 3.3 TB device takes 2.2 s of CPU on its event loop. A worker thread for `LogParser::VisitRecords` and
+`FindFreeSpace` would let 12 devices overlap; that is not built. A higher default for `threads` would open further ports in an upgrade.
 
 ## Wrong guesses
 

@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
-#include <fstream>
 #include <map>
 #include <numeric>
 
@@ -18,7 +17,6 @@ using DataMode = StoreDriver::DataMode;
 struct Options {
   std::string directory = ".";
   std::string memory_directory = "/dev/shm";
-  std::string log_image_path;
   uint64_t device_mib = 1024;
   uint64_t index_gib = 128;
   uint64_t index_memory_kib = 0;
@@ -297,20 +295,6 @@ void MeasureScale(const Options& options) {
     fmt::print("restart: {:.2f} s, {:.2f} s CPU, {} MiB read, {} MiB resident\n", result.seconds,
                result.cpu_seconds, result.read_bytes / kMiB, result.resident_bytes / kMiB);
   }
-  if (!options.log_image_path.empty()) driver.SaveLogImage(options.log_image_path);
-}
-
-// The checksums of the log depend only on the XOR of the two halves of the UUID.
-void ReplaceImageUuid(const Options& options) {
-  std::fstream image(options.log_image_path, std::ios::in | std::ios::out | std::ios::binary);
-  std::array<uint8_t, kBlockSize> block = {};
-  char* const bytes = reinterpret_cast<char*>(block.data());
-  PETAL_CHECK(image.read(bytes, kBlockSize).good());
-  auto superblock = LoadStruct<Superblock>(block);
-  const uint64_t mask = std::random_device()();
-  for (uint64_t& half : superblock.uuid) half ^= mask;
-  EncodeSuperblock(superblock, block);
-  for (Location i = 0; i < kSuperblockCount; ++i) PETAL_CHECK(image.write(bytes, kBlockSize).good());
 }
 
 void MeasureMisses(const Options& options) {
@@ -408,7 +392,6 @@ int main(int argc, char** argv) {
       {"first-writes", MeasureFirstWrites},
       {"memory", MeasureMemory},
       {"misses", MeasureMisses},
-      {"new-uuid", ReplaceImageUuid},
       {"restart", MeasureRestart},
       {"scale", MeasureScale},
       {"sequential", MeasureSequentialReads}};
@@ -433,8 +416,6 @@ int main(int argc, char** argv) {
   app.add_option("--stride", options.stride, "`scale` writes one in this many blocks")
       ->check(CLI::Range(1, 1000));
   app.add_option("--snapshots", options.snapshot_count, "For `scale`")->check(CLI::Range(0, 512));
-  app.add_option("--log-image", options.log_image_path,
-                 "`scale` saves its device there as a sparse file, without data and leaves");
   int descriptor = -1;
   app.add_option("--open-descriptor", descriptor)->group("");
   CLI11_PARSE(app, argc, argv);

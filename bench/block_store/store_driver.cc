@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -147,16 +146,6 @@ RestartResult StoreDriver::Restart() {
   device_->SetFile(OpenUringDevice(*loop_, GetPath(file_.Get())).value());
   store_ = loop_->RunTask(BlockStore::Open(*loop_, *device_, options_)).value();
   return result;
-}
-
-void StoreDriver::SaveLogImage(const std::string& path) const {
-  const FileDescriptor image(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0600));
-  PETAL_CHECK(image.IsOpen() && ftruncate(image.Get(), device_->GetSize()) == 0);
-  Superblock superblock;
-  PETAL_CHECK(pread(file_.Get(), &superblock, sizeof(superblock), 0) == sizeof(superblock));
-  const auto size = static_cast<off_t>(superblock.GetFirstDataLocation() * kBlockSize);
-  for (off_t offset = 0; offset < size;)
-    PETAL_CHECK(sendfile(image.Get(), file_.Get(), &offset, size - offset) > 0);
 }
 
 void StoreDriver::StartRequest() {

@@ -79,8 +79,6 @@ class StoreDriver {
   // Destroys the store without a shutdown, as a crash does, and times how a new process opens
   // it. Requires kDiscarded.
   RestartResult Restart();
-  // Copies the blocks before the data area to a sparse file of the device's size.
-  void SaveLogImage(const std::string& path) const;
 
  private:
   void StartRequest();
