@@ -115,6 +115,8 @@ void RunDamageSeed(RandomWorkload& workload) {
   const std::vector<StoredLeaf> leaves = FindStoredLeaves(host.GetDrive());
   if (leaves.empty()) return;
   DestroyLeaf(host.GetDrive(), random.DrawElement(leaves));
+  // The cache would otherwise restore the leaf.
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
   workload.CheckRecovery();
 }
 
