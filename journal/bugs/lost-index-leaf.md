@@ -33,3 +33,15 @@ A lost leaf leaves neither checksums nor the knowledge of which blocks had recor
 With mutations in any layer, 5 of 1,500 seeds showed wrong content. They vanished when the workload kept the order that replication keeps:
 no write below an earlier record of its block, and no install that ends within a layer group. `RecordKind::kLost` states that rule.
 A lost record at the top of its group would tolerate the first, but a read through a deleted layer below it would then see zeros.
+
+Seed 1232 of that test fails `Open` with a damaged log, after recovery dropped an unconfirmed batch. The probable cause, not confirmed: the test damaged a leaf
+of that batch, which had ended a checkpoint, and the next batch had already reused the older log.
+
+## Found later
+
+**Open:** random schedules lost blocks in 2 of 1,435 runs. A spare holds their only copy and leaves, the returning peer copies the lost records, and the
+spare then syncs from that peer. Accepting the spare's writes of earlier runs did not suffice, probably because the peer's log has only a repair for those blocks,
+stamped later than the writes. The spare would have to record where its earlier run ended.
+
+**Open:** if the only peer is away until the change log overflows, nothing proves its blocks current, and its full copy replaces them (seed 504776 at `4e21675e`).
+A digest of each leaf's content in the directory could prove that.

@@ -15,9 +15,10 @@ class LostLeafTest : public MirrorScenario {
                                                  kDiskSize - 2 * kStripeSize};
   static constexpr DiskRequest kReadSecondBlock{RequestKind::kRead, kBlockSize};
 
-  LostLeafTest()
+  explicit LostLeafTest(size_t max_change_count = StorageOptions().max_change_count)
       : MirrorScenario({.cluster = {.timing = {.expulsion_timeout = 60s}},
-                        .storage = {.memory_budget = std::make_shared<MemoryBudget>(kTiB, 1)},
+                        .storage = {.max_change_count = max_change_count,
+                                    .memory_budget = std::make_shared<MemoryBudget>(kTiB, 1)},
                         .block_store = {.max_leaf_bytes = 200}}) {}
 
   void DestroyFirstLeaves(const StorageNode& node) {
@@ -91,6 +92,45 @@ TEST_F(LostLeafTest, SpareAndReturningPeerEachRestoreWhatTheyHold) {
   EXPECT_FALSE(RunRequest(kReadSecondBlock, 5s).ok());
   right_->Start();
   CheckRestoration();
+}
+
+TEST_F(LostLeafTest, KnownBugSyncOfAFormerSpareReplacesIntactBlocks) {
+  constexpr DiskRequest kWriteSecondHalf{RequestKind::kWrite, kDiskSize / 2, kDiskSize / 2};
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  StorageNode* const spare = FindReplica("spare");
+  spare->Kill();
+  right_->Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(RunRequest(kWriteSecondHalf));
+  spare->Start();
+  left_->Kill();
+  simulation_.RunFor(1s);
+  RunRequest(kWriteSecondHalf, 2s).IgnoreError();
+  left_->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
+}
+
+class LostLeafWithShortLogTest : public LostLeafTest {
+ protected:
+  LostLeafWithShortLogTest() : LostLeafTest(/*max_change_count=*/4) {}
+};
+
+TEST_F(LostLeafWithShortLogTest, KnownBugSyncAfterAnOverflowReplacesIntactBlocks) {
+  ASSERT_OK(TakeOffline(*right_));
+  for (int count = 0; count < 20; ++count)
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  simulation_.RunFor(6s);
+  right_->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
 }
 
 TEST_F(LostLeafTest, PeerDoesNotRestoreABlockWhoseWriteItMissed) {
