@@ -4,7 +4,7 @@
 
 | id | subject | result |
 |---|---|---|
-| X1, G1, G11 | Two copies whenever two servers are up | System fixed: without a reachable second server writes wait, and without space they fail. The README lists the remainder. |
+| X1, G1, G11 | Two copies whenever two servers are up | System fixed: without a reachable second server writes wait, and without space they fail. [Known issues](../docs/known-issues.md) lists the remainder. |
 | X2 | Overwrites in a full cluster | Document corrected: a block that a snapshot shares needs new space. |
 | X3 | A refused write changes nothing | System fixed by [reservations](bugs/w23-race-for-space.md), with a remainder. |
 | X4 | No write waits for space | System fixed. |

@@ -19,7 +19,7 @@ and the slack for [re-mirroring such slots](space-reserve.md) had lowered the fi
 | Choose the slot count at creation, so that the filled disk needs no slack (kept). | The import gets 256 slots, succeeds, and leaves "2 GiB of 2.7 GiB". |
 
 Thin disks can each be larger than the cluster, so the extra slots have a budget of 64 for each device. A disk of 200 GB on devices of 4 TB
-keeps 32. An explicit count, a later resize, snapshots and strided writes can still make large slots, and the README lists those cases.
+keeps 32. An explicit count, a later resize, snapshots and strided writes can still make large slots, and [known issues](../docs/known-issues.md) lists those cases.
 
 ## Quota and moves on demand
 

@@ -18,7 +18,7 @@ The first version read a whole stripe at `Open`. Its tester (a model) showed tha
 **Cost.** A batch that fills n log blocks writes up to min(n, 16) parity blocks instead of one. `Open` reads up to 4 MiB more. Released versions ignore the new field.
 
 **Left.** Two blocks of one group, the last two commit blocks, both superblocks, and an old store that is over 15/16 full. A distant copy of each commit block would add
-a write to every commit. `Open` erases nothing, and the peers restore the data. The README names the expected failures.
+a write to every commit. `Open` erases nothing, and the peers restore the data. [Known issues](../../docs/known-issues.md) names the expected failures.
 
 In a log that overflows, the blocks before the replay's start can be reused, and that stripe then has no parity. The stride makes this gap up to 16 times as long; the tester
 met it in 9 of 117 restarts with aimed damage, and in none of 88 before. Keeping those blocks would change the log's space reservation, which was not attempted.

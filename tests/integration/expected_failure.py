@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues."""
+"""Marks the tests of the issues in docs/known-issues.md."""
 
 import pytest
 
