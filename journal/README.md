@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options and what failed. [bugs/](bugs/) has a file for
-each defect.
+each defect. An *independent* test or review is one by a language model that did not write the code in question.
 
 - [1 MiB requests and backup scans](large-requests.md)
 - [A Spin model of the replication protocol](spin-model.md)
@@ -94,7 +94,7 @@ each defect.
 - [What the simulator checks, and when](simulator-checks.md)
 - [When to start re-mirroring a server that is down](early-remirroring.md)
 - [Where new blocks go on a full device](block-allocation.md)
-- [Where the documents contradicted each other or the brief](promises-against-documents.md)
+- [Where the documents contradicted each other or the requirements](promises-against-documents.md)
 - [Where the third copy goes](third-homes.md)
 - [Who sends the second copy, and where a write goes](write-path-trade-offs.md)
 - [Why 130,000 seeds missed two wrong merges](repair-model.md)

@@ -59,6 +59,6 @@ showed an old write, and an old trim, replacing newer data.
 
 ## Tests under a long TMPDIR
 
-Three tests of `test_endpoints.py` failed there. An independent reviewer (a model) found the tests wrong: the gateway moves a default socket
+Three tests of `test_endpoints.py` failed there. An independent review found the tests wrong: the gateway moves a default socket
 whose path is too long, as documented, and refuses such a configured path with a clear error. One test now takes the
 path from the gateway's log, and two configure a path under `/tmp`. Their assertions are unchanged.

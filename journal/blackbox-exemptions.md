@@ -21,7 +21,7 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 
 ## Review
 
-By an independent reviewer (a model), who also [narrowed the allowed errors](bugs/2.13-silent-shared-owner.md).
+By an independent review, which also [narrowed the allowed errors](bugs/2.13-silent-shared-owner.md).
 
 **A guest's trims.** The cause is proven. In the guest's kernel, Debian's Linux 6.1.197, `blk_ioctl_discard` and `blk_ioctl_zeroout`
 (`block/ioctl.c`) and `blkdev_fallocate` (`block/fops.c`) hold `filemap_invalidate_lock` of the whole device while they wait for the

@@ -4,11 +4,11 @@ The work on 0.5.0 began with a list of the bugs of 0.4.0. Most have a file `bugs
 
 | identifiers | kind | source |
 |---|---|---|
-| W1 to W32 | lost data or a wrong answer | independent testers (models), on real processes |
+| W1 to W32 | lost data or a wrong answer | independent tests, on real processes |
 | H1 to H33 | a hang or a crash | the same |
 | E1 to E15 | another broken promise | the same |
 | T1 to T7 | a flaky test or a failing seed | runs of the tests |
-| 1.x to 4.x | wrong data, hangs, security and other promises, in that order | a model that read the journal, the documents and the history |
+| 1.x to 4.x | wrong data, hangs, security and other promises, in that order | a review of the journal, the documents and the history |
 | 6.x | any | [unreleased work](defects-from-unreleased-work.md) |
 
 ## Items in another file

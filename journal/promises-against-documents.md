@@ -1,6 +1,6 @@
-# Where the documents contradicted each other or the brief
+# Where the documents contradicted each other or the requirements
 
-**Found by** an independent reader (a model) of the documents of 0.4.0.
+**Found by** an independent review of the documents of 0.4.0.
 
 | id | subject | result |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The reproduction scripts of earlier bugs, run on 0.6.0
 
-Independent testers (models) left 98 scripts for the entries of `bugs/` that begin with W (lost or wrong data), H (hangs) and E (others). They drive real processes, and are not in
+Independent tests left 98 scripts for the entries of `bugs/` that begin with W (lost or wrong data), H (hangs) and E (others). They drive real processes, and are not in
 this repository. On the builds of `4e21675e` and its last draft, 80 passed unchanged, among them H4, H17 and H25. None showed lost or wrong data. These are the other 18.
 The W cases, H4, H17 and H25 had the same results on `ea71f2b7`.
 

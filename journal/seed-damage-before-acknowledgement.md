@@ -10,4 +10,4 @@ so no node could tell this from damage just after the acknowledgement of a singl
 **Change.** On two servers, the episode skips the blocks that hold a pending write's data, which is one block in this seed. Its random draws, timing and checks
 are the same. With more servers it still damages those blocks, because the spare must have them.
 
-An independent reviewer (a model) agreed, and found that trims and fragments of a few bytes matched unrelated blocks. Those no longer count.
+An independent review agreed, and found that trims and fragments of a few bytes matched unrelated blocks. Those no longer count.

@@ -126,7 +126,7 @@ its write under a lease and delays it in the network until after the expulsion.
 
 ## Audit of the exemptions
 
-By an independent reviewer (a model). The [black-box checker](blackbox-exemptions.md) has its own list. A *coverage gap* is a case
+By an independent review. The [black-box checker](blackbox-exemptions.md) has its own list. A *coverage gap* is a case
 that no seed reaches or checks, and for which no defect is known.
 
 | exemption | verdict |

@@ -1,6 +1,6 @@
 # 1.5: a recovery undid an acknowledged command
 
-Found by a reviewer (a model) among the limits in the documents.
+Found by a review among the limits in the documents.
 
 ## How it showed
 

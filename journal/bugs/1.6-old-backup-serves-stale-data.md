@@ -1,6 +1,6 @@
 # 1.6: a recovery with an old backup served stale data
 
-Found by a reviewer (a model) among the limits in the documents.
+Found by a review among the limits in the documents.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1.9: an attachment of 0.3.0 keeps its name-based URI (open)
 
-**Found by** the developers, and reproduced on 0.3.0.
+**Found** during development, and reproduced on 0.3.0.
 
 **Symptom.** A QEMU that outlives its attachment writes to a new disk of the same name, or repeats a write after a takeover and a return.
 

@@ -1,6 +1,6 @@
 # 2.11: a gateway that stops while a vhost-user VM is paused stops its device (open)
 
-**Found by** the developers, in [QEMU's source](../vhost-user.md#what-qemu-72s-source-showed), and reproduced.
+**Found** during development, in [QEMU's source](../vhost-user.md#what-qemu-72s-source-showed), and reproduced.
 
 **Symptom.** The gateway stops during a pause, and returns after the VM has resumed. The guest's requests wait until the next pause and resume.
 

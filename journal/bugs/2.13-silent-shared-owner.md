@@ -29,10 +29,10 @@ A first version lost a write, in simulator seed 7017. A new write had joined a s
 then completed as a part of the old tenure. Such writes now stay queued.
 
 **Tests.** `SharedOwnerTest`. `WriteFailsIfASnapshotHoldsAPartOfIt` shows the first row, where P5 requires the error. The expected failures
-`KnownBugWriteFailsIf...` show the second and the third. A tester (a model) doubted the outcomes across `metadata recover`;
+`KnownBugWriteFailsIf...` show the second and the third. A review doubted the outcomes across `metadata recover`;
 `RecoveredOutcomeTest` found no fault in eight such histories.
 
-**Checkers, reviewed by** an independent reviewer (a model). `4ac762c` only narrowed the black-box exception, and now has tests.
+**Checkers,** after an independent review. `4ac762c` only narrowed the black-box exception, and now has tests.
 These older exceptions could hide a forbidden error. Each is closed, with a test that failed before:
 
 | checker | excused |

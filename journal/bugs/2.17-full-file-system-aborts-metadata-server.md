@@ -1,6 +1,6 @@
 # 2.17: a full file system aborted the metadata server
 
-**Found by.** A reviewer (a model), among the limits in the documents.
+**Found by.** A review, among the limits in the documents.
 
 **Symptom.** The process ended with `SIGABRT` at its next commit.
 

@@ -1,6 +1,6 @@
 # 2.18 and X4: writes to an overfull store of 0.3.0 waited without end
 
-**Found by** the developers, by reasoning.
+**Found** during development, by reasoning.
 
 **Symptom.** With 0.3.0, two devices of 8 MiB were filled to 79%, and then got 60 empty disks of 128 slots. After the upgrade they were
 114% full, and no overwrite returned within 10 s.

@@ -21,12 +21,12 @@ Beyond the reserve, every possible spare can be over 97.5% full. The segment the
 The config now has `lacks_spare_space`, at feature level 2, and the owner refuses new writes with `ENOSPC`, on which QEMU pauses the VM. Waiting would
 also block the overlapping trims and every snapshot. Trims go on, since they free the space, and so do the writes that were in flight at the failure.
 
-An independent tester (a model) found that one failed device then stopped the overwrites of a two-server cluster, which has no reserve. Such a cluster
+An independent test found that one failed device then stopped the overwrites of a two-server cluster, which has no reserve. Such a cluster
 continues with one copy, as it does after the loss of a whole server (`FullSiblingTest`).
 
 **Cost.** Overwrites of such a segment fail until its server returns or space is freed. Without space, P4 and P7 cannot both hold.
 
-Another tester (a model) saw that this exception also applied to three servers of which one drains. It now counts draining servers, which can be spares.
+Another test saw that this exception also applied to three servers of which one drains. It now counts draining servers, which can be spares.
 
 A spare that had just refused a write was excluded for 1 s, and did not count as a full store meanwhile, so new writes had one copy. It counts now.
 

@@ -1,6 +1,6 @@
 # 2.4: a spare that the owner never contacted was no witness
 
-**Found by** the developers, as a limit of the design. It broke P4.
+**Found** during development, as a limit of the design. It broke P4.
 
 **Symptom.** The survivor and the owner fail after a sealed bypass or a rejoin, before the owner has contacted the spare. The
 bypassed server returns with every write, and the segment still waits for the survivor.
@@ -11,7 +11,7 @@ bypassed server returns with every write, and the segment still waits for the su
 is a requirement. A bypassed replica that was rolled back does not meet it, even if the rollback is undetected. The member itself is trusted like any witness.
 While the owner is absent, a rejoin is a sealed change. When a spare is replaced, the bound is the owner's watermark. See [the design](../joint-copies.md).
 
-An independent tester (a model) of this fix restored the member to an undetected image from before its join, and got old data. A registration now clears the bound unless
+An independent test of this fix restored the member to an undetected image from before its join, and got old data. A registration now clears the bound unless
 the device has recorded the update of the join (`ReplacedSpareTest.ImageFromBeforeTheJoinIsNoWitness`). An undetected image from between that update and the owner's
 first request is what a power loss leaves, so it falls under the limit of P6, like an image from just after that request.
 

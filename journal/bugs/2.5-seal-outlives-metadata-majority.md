@@ -1,6 +1,6 @@
 # 2.5: a sealed segment waits for the metadata majority
 
-**Found by** the developers, as a limit of the design. It breaks P8.
+**Found** during development, as a limit of the design. It breaks P8.
 
 **Symptom.** The metadata majority fails between a seal and its commit. The segment's requests wait for its return,
 although every storage server runs.

@@ -1,6 +1,6 @@
 # 2.6: replacing a spare ended the cover
 
-**Found by** the developers, with the black-box checker.
+**Found** during development, with the black-box checker.
 
 **Symptom.** A spare fails and returns after another has replaced it. The survivor fails, and the segment waits although the absent server has returned.
 
@@ -11,7 +11,7 @@ Each merge leaves a complete replica, so an interruption needs no new state. See
 
 A replica that rejoined after the second spare has a gap that no single run covers. Closing a part of it would put older data over blocks which the change log lists as
 repaired, and a salvage and a resumed merge trust that list. So each batch combines the runs (`CombineRuns`), and is installed as if one spare had held them all.
-A reviewer (a model) had shown this case on real processes. Spin's `sync_after_two_spares` checks the rule.
+A review had shown this case on real processes. Spin's `sync_after_two_spares` checks the rule.
 
 Chains were also planned only if no direct merge was. They now follow the direct merges, for the replicas that those do not use.
 

@@ -1,6 +1,6 @@
 # 3.1: nodes accepted revoked credentials
 
-**Found by** the developers, as a limit of the design.
+**Found** during development, as a limit of the design.
 
 **Symptom.** A restarted gateway connected to a metadata server that it had known to be revoked. A storage server that
 only other storage servers reached never learned of a revocation.

@@ -1,6 +1,6 @@
 # 3.2: a storage server accepted writes beyond the end of a disk
 
-**Found by** the developers, as a limit of the design.
+**Found** during development, as a limit of the design.
 
 **Symptom.** A host with the credential of a disk's owner could fill devices through a small disk. It could do the same by
 writing one block in many layers.

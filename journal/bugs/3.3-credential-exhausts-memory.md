@@ -1,6 +1,6 @@
 # 3.3: one credential could exhaust a server's memory
 
-**Found by** the developers, as a limit of the design.
+**Found** during development, as a limit of the design.
 
 **Symptom.** Each of a node's 1,024 connections could hold 16 MiB of unread responses, besides requests, an incomplete frame and
 tunnels. Reads stayed queued at a device after their connection had closed, so reconnecting had no bound at all. Neither

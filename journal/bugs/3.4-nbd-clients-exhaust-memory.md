@@ -18,7 +18,7 @@ because a partly sent reply keeps its whole buffer.
 **Cost.** Only beyond that total: requests of over 128 KiB wait for stalled connections of their own disk to be closed, and a paused
 client may have to reconnect.
 
-**Open.** A tester (a model) showed that closing breaks the promise that memory limits fail no request. Three alternatives were considered, and none built:
+**Open.** A test showed that closing breaks the promise that memory limits fail no request. Three alternatives were considered, and none built:
 
 | alternative | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # 3.6: the documented deployment gave all VMs one user
 
-**Found by** a model that read the documents.
+**Found by** a review of the documents.
 
 **Symptom.** The deployment guide attached disks with `--uid 64055`, as which libvirt runs every VM. Each QEMU could then
 open the other VMs' disks.

@@ -1,6 +1,6 @@
 # 3.7: a stalled client of the metrics endpoint
 
-**Found by** a model that read the documents, which said that one slow client delays the metrics.
+**Found by** a review of the documents, which said that one slow client delays the metrics.
 
 **Symptom.** That did not reproduce: the endpoint has been event-driven since it uses libevent. But a client that sent requests
 and read no reply made the daemon buffer all its input, without any credential.

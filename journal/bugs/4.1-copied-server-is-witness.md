@@ -1,6 +1,6 @@
 # 4.1: a copy of a storage server counted as a witness
 
-Found by a developer (a model) in unreleased work, and reproduced in the simulator.
+Found in unreleased work, and reproduced in the simulator.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ write set has reported. The owner is still one.
 A copy of the only member of a write set remains indistinguishable from a move off a dead machine. A copy also still
 takes over the name until it is stopped.
 
-An independent tester (a model) found that a change of `threads` counted as a move. A port within the range of the server's
+An independent test found that a change of `threads` counted as a move. A port within the range of the server's
 threads no longer does; `CommandsTest.StoreThatChangesOnlyItsThreadHasNotMoved` shows it.
 
 ## Why the rest stays open

@@ -1,6 +1,6 @@
 # 4.3 and 4.5: limits of the placement (open)
 
-**Found by** developers (models), who recorded them as limits.
+**Found** during development, and recorded as limits.
 
 **A slot outgrows its device.** Writes then get `ENOSPC` while other servers are empty, and status reports `disk_oversized`. The slot count fixes the
 segment and block index of every record, which data checksums cover too. Splitting a slot would rewrite the disk under a second geometry, which is a new
@@ -9,7 +9,7 @@ feature; export and import with more `--slots` does that offline. `KnownBugDiskC
 **Indexes fill a server's memory.** Status reports `memory_full`, but the planner knows only device space. No fix was attempted, since heartbeats would
 need another field, and every limit of the planner a second resource. `KnownBugUsableCapacityIgnoresTheMemoryOfIndexes` shows it.
 
-**Segments of one disk differ in size.** An independent tester (a model) noticed that `HasSpaceForCopy` uses a disk's mean replica size. So do the planner and the
+**Segments of one disk differ in size.** An independent test noticed that `HasSpaceForCopy` uses a disk's mean replica size. So do the planner and the
 usable capacity. In a simulation, five servers lost one, and each disk had all its data in one of 16 segments. With 26% of a device in such a segment, all 16 runs ended
 healthy. With 39%, the 13 runs below 76% of the usable capacity did, and two of the three at 90% kept one copy of a segment. A move that had stalled at 98% of its
 target ended once the planner had relieved that device. Many runs refused writes early, at 90% of a device.

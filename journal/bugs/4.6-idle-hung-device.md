@@ -9,7 +9,7 @@
 **Fix.** An idle store reads a commit block every 5 s, so a hang shows within 7 s. A device on which only writes hang is
 still found at its next write.
 
-The first fix committed every 5 s instead. An independent tester (a model) showed that this took sparse devices on a full file
+The first fix committed every 5 s instead. An independent test showed that this took sparse devices on a full file
 system offline, which stopped a client that only read.
 
 **Cost.** One read for each device every 5 s.

@@ -1,6 +1,6 @@
 # 4.7: a `snapshot create` that had timed out took effect later
 
-**Found by.** A reviewer (a model) of the limits.
+**Found by.** A review of the limits.
 
 **Symptom.** The command failed while the gateway was paused. The snapshot appeared when the gateway resumed.
 
@@ -14,5 +14,5 @@ the snapshot may still be created.
 
 **Tests.** `test_snapshot_that_timed_out_is_not_created_later`.
 
-**Second fix.** The tester of the fix found that the cancellation overtook a creation whose commit was stalled. It now commits an
+**Second fix.** An independent test of the fix found that the cancellation overtook a creation whose commit was stalled. It now commits an
 empty command first: `SnapshotCancellationTest`.

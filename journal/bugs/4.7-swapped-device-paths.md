@@ -1,6 +1,6 @@
 # 4.7: devices that swapped their paths were reported as replaced
 
-**Found by.** A reviewer (a model) of the limits.
+**Found by.** A review of the limits.
 
 **Symptom.** After a restart with swapped paths, `petal events` said that a device was replaced. That device was also
 expelled for a moment.
@@ -14,7 +14,7 @@ down like any missing device, and `server remove --device` selects it by its ear
 
 **Tests.** `test_devices_that_swap_their_paths_replace_nothing`.
 
-**Second fix.** A blank device at the path of a moved one still replaced it. An independent tester (a model) also found that a dead drive stayed
+**Second fix.** A blank device at the path of a moved one still replaced it. An independent test also found that a dead drive stayed
 `device_down` if a healthy one took its path, with a remedy that named the healthy one. A registration now lists the stores of all
 threads. A store replaces each one with its label that the list lacks. A thread with only blank devices therefore waits until the others are identified.
 
@@ -23,5 +23,5 @@ thread from a move, which failed after a device's removal. That part has no test
 
 **Test.** `test_blank_device_at_the_path_of_a_moved_one_replaces_nothing`.
 
-**Regression.** A tester (a model) of the second fix found that a drive which was absent at one boot lost its reported conflict, because its
+**Regression.** A test of the second fix found that a drive which was absent at one boot lost its reported conflict, because its
 renumbered sibling replaced it. Only a new store replaces one with a conflict: `RenumberedStoreDoesNotReplaceOneWithAConflict`.

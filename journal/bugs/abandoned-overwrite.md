@@ -1,6 +1,6 @@
 # An abandoned write destroyed the last intact copy of a block
 
-**Found by** an independent tester (a model).
+**Found by** an independent test.
 
 **Symptom.** A block has undetected damage on replica B. A write of it reaches only A, and then A and the gateway crash. The next owner
 continues on B without that write. When A returned, its sync replaced the block by B's damaged record, and the block was lost.

@@ -1,6 +1,6 @@
 # An abandoned `attach --force` fenced the owner of a later one
 
-**Found by** an independent tester (a model) of the tunnels. It was a regression that no release had.
+**Found by** an independent test of the tunnels. It was a regression that no release had.
 
 **Symptom.** `disk attach --force --timeout 1` to a paused gateway failed, and the same command to another gateway
 succeeded. When the paused gateway resumed within 2 s, it got the disk, and the other gateway's client was disconnected.

@@ -1,6 +1,6 @@
 # A command aborted when standard error was broken
 
-**Found by.** An independent tester (a model) of the operators' commands, as a lead.
+**Found by.** An independent test of the operators' commands, as a lead.
 
 **Symptom.** `disk export` died of `SIGABRT` if it could write to neither output stream.
 

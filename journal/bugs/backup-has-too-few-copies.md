@@ -1,6 +1,6 @@
 # A metadata backup kept too few copies
 
-Suspected by an independent tester (a model) of the operator's commands, and reproduced in the simulator.
+Suspected in an independent test of the operator's commands, and reproduced in the simulator.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Repair lost the readable neighbours of a bad sector
 
-**Found by** an independent tester (a model) of the operators' tools and devices.
+**Found by** an independent test of the operators' tools and devices.
 
 **Symptom.** With one server lost and one bad sector on its peer's block device, re-mirroring stored up to 24 blocks as damaged.
 

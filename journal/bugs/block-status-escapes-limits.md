@@ -1,6 +1,6 @@
 # Pipelined BLOCK_STATUS requests stalled other disks
 
-**Found by** an independent tester (a model) of the gateway.
+**Found by** an independent test of the gateway.
 
 **Symptom.** One connection kept 256 such requests in flight for a fragmented disk of 2 GiB. Writes of another disk took up to 14 s, and the gateway used 543 MiB.
 

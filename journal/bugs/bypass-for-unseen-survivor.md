@@ -1,6 +1,6 @@
 # A new leader bypassed a replica in favour of a dead peer
 
-**Found by** an independent tester (a model) of the core. It broke P4.
+**Found by** an independent test of the core. It broke P4.
 
 **Symptom.** After a power failure, one current replica never starts and the other starts shortly after the election. The segment waits for good.
 

@@ -1,6 +1,6 @@
 # After a cancelled migration, one stuck request blocked the whole disk
 
-**Found by** two independent testers (models) of the gateway.
+**Found by** two independent tests of the gateway.
 
 **Symptom.** A request of the owner waited for an unavailable segment. A second gateway asked for the `--shared` disk, and was detached.
 The owner answered no request for the other segments.

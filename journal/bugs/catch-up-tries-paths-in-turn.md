@@ -1,6 +1,6 @@
 # Stalls in the black-box fault `partition_and_restart_server`
 
-**Found by** the black-box checker, as stalls of 3.5 s. An independent reviewer (a model) repeated them at `54fbec4`, on real processes
+**Found by** the black-box checker, as stalls of 3.5 s. An independent review repeated them at `54fbec4`, on real processes
 and in the simulator. They have two causes.
 
 **Stalls of 2 to 4 s.** The survivor fails, so a returned server must merge from a spare, and the partition cuts their link. `PeerPool` tries

@@ -1,6 +1,6 @@
 # A catch-up waited for a hung source
 
-**Found by** an independent tester (a model), from reading.
+**Found by** an independent review, from reading.
 
 **Symptom.** The device of the source of a replay or merge hangs after its seal. The segment waits for up to 30 s, although the leader knows that the source is down.
 

@@ -1,6 +1,6 @@
 # Closed NBD connections counted toward a disk's limit of 16
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A client with 16 connections ended while its writes waited. Its successor got `NBD_REP_ERR_POLICY`.
 

@@ -1,6 +1,6 @@
 # Closed vhost-user connections locked out the next QEMU
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** While a disk's requests waited, its QEMU was killed and started four times. The fifth could not start.
 

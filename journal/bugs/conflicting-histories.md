@@ -1,6 +1,6 @@
 # A kept replica of another history served reads, or was deleted
 
-**Found by** an independent tester (a model) of the fix for W12. Each case first needs a rollback without a witness.
+**Found by** an independent test of the fix for W12. Each case first needs a rollback without a witness.
 
 | symptom | cause |
 |---|---|

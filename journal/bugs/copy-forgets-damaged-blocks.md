@@ -1,6 +1,6 @@
 # A new replica forgot blocks that it had copied as damaged
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** The source of a copy returns bad data for over 4,096 separate ranges, and recovers during the copy. Health becomes `ok`, but the
 new replica has no data for some blocks. They are lost with the source's device.
@@ -13,4 +13,4 @@ has been asked for that block.
 
 **Cost.** More passes while thousands of ranges are damaged.
 
-**Test.** `ScatteredDamageTest.CopyFromASourceThatRecoversForgetsNoDamagedBlock` left 20 blocks damaged before. The tester's case passes.
+**Test.** `ScatteredDamageTest.CopyFromASourceThatRecoversForgetsNoDamagedBlock` left 20 blocks damaged before. The reproduction script passes.

@@ -1,6 +1,6 @@
 # A gateway crash during QEMU's reconnection stops a vhost-user device (open)
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** The device stays stopped beside a healthy gateway. `status` advised a pause and resume, which crashed QEMU.
 

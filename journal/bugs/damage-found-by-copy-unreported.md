@@ -1,6 +1,6 @@
 # Damage that a copy found was never reported
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A move reads 2,048 corrupted blocks before any client or scrub does. They are restored, and `status` has no `checksum_errors`.
 
@@ -11,4 +11,4 @@ this device, and repeated requests for known damage. So the count is a lower bou
 
 **Cost.** None.
 
-**Test.** `ScatteredDamageTest.DamageThatACopyFindsCountsOnlyAgainstItsSource` failed before. The tester's case passes.
+**Test.** `ScatteredDamageTest.DamageThatACopyFindsCountsOnlyAgainstItsSource` failed before. The reproduction script passes.

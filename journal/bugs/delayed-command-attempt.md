@@ -1,6 +1,6 @@
 # A delayed attempt of a command took effect after its retry
 
-Found by a developer (a model) in unreleased work, and reproduced in the simulator.
+Found in unreleased work, and reproduced in the simulator.
 
 ## How it showed
 

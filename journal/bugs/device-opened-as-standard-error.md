@@ -1,6 +1,6 @@
 # A device was opened as standard error
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A drive that returned its metadata but no data counted as a copy
 
-**Found by** independent testers (models) of devices.
+**Found by** independent tests of devices.
 
 **Symptom.** Every read of a drive's data area fails. Health stays `ok`, and each block is restored without end. An idle drive that fails
 every read at once stayed `up` for up to a minute.
@@ -11,7 +11,7 @@ every read at once stayed `up` for up to a minute.
 A failed idle read starts that test, and the scrubber verifies at least one block a minute.
 
 Rejected: judging by the sample alone. That would take a working device offline after a one-time loss, and so prevent its repair.
-The first version had no sample. Its tester (a model) showed that the new blocks then fell into a freed defect of 4 MiB, which kept the device offline.
+The first version had no sample. An independent test showed that the new blocks then fell into a freed defect of 4 MiB, which kept the device offline.
 
 **Cost.** One read for each second with a checksum error, and 1 MiB of writes a second while the test fails. A device that is completely full, or holds an only copy, is not tested.
 

@@ -1,6 +1,6 @@
 # A device that returned none of its data counted as a copy
 
-**Found by** an independent tester (a model) of the operators' tools and devices.
+**Found by** an independent test of the operators' tools and devices.
 
 **Symptom.** A drive accepted writes, and its reads returned zeros, or failed everywhere but in its first block. Health stayed `ok`.
 

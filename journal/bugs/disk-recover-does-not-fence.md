@@ -1,6 +1,6 @@
 # `disk recover` does not fence a gateway that is partitioned with the whole write set
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** A gateway and both servers of a segment are cut from the rest. An operator takes them for lost, and recovers the disk. The old
 gateway still reads the old data, and acknowledges writes that are lost (P3). The runbook said that the command fences it.

@@ -1,6 +1,6 @@
 # A paused server stayed replaced after its successor had stopped
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** A process with empty devices took a paused server's name, and was stopped. The original ran again, but got no data, and health
 stayed `degraded`.
@@ -14,5 +14,5 @@ as a refused copy, and waited for `expulsion_timeout`.
 
 **Test.** `DisplacedServerTest`.
 
-**Regression.** A tester (a model) of this fix let the successor reboot for 15 s, beside another failure. It was refused although it had an only
+**Regression.** A test of this fix let the successor reboot for 15 s, beside another failure. It was refused although it had an only
 copy. A replaced store is now admitted if a segment needs it: `SuccessorWithAnOnlyCopyIsAdmittedAfterTheOriginalHasItsLabelBack`.

@@ -1,6 +1,6 @@
 # E1: a new leader skipped the guards of revocation, drain and removal
 
-**Found by.** Independent testers (models) of the leader and of the operators' commands.
+**Found by.** Independent tests of the leader and of the operators' commands.
 
 **Symptom.** Right after an election, the credential of an only copy was revoked without `--force`, and a
 drain that did not fit began. `server remove --device` accepted an only copy in the same way. Under a stable

@@ -1,6 +1,6 @@
 # E10: a new leader hid a dead gateway for 20 s
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** After a change of leader, severity was `none` beside a dead gateway.
 

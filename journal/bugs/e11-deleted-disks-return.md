@@ -1,6 +1,6 @@
 # E11: a recovery brought deleted disks back
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # E12: two expulsions cause ENOSPC below the usable capacity
 
-**Found by** an independent tester (a model) of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** Two of nine servers are expelled at 88% of the usable capacity, and writes to holes then fail with `ENOSPC`.
 The manual says that an expelled server counts until it is removed.

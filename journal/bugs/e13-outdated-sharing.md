@@ -1,6 +1,6 @@
 # E13: overwrites of snapshot data used up the reserve
 
-**Found by** an independent tester (a model) of requests.
+**Found by** an independent test of requests.
 
 **Symptom.** With one server cut from the metadata servers, a snapshot and an overwrite took the cluster far beyond its
 usable capacity.

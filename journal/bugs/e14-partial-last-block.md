@@ -1,6 +1,6 @@
 # E14: a lost partial last block could not be rewritten
 
-**Found by** an independent tester (a model) of requests.
+**Found by** an independent test of requests.
 
 **Symptom.** On a disk whose size is no multiple of 4,096, every write, zeroing or trim of a damaged last block failed.
 

@@ -1,6 +1,6 @@
 # E15: a recovery during an upgrade reported present devices as missing
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 
@@ -23,5 +23,5 @@ None.
 
 `test_devices_that_were_upgraded_after_the_loss_are_not_missing` in `test_recovery_of_old_releases.py`.
 
-The control of the tester's script upgrades no device before the loss. That is the case of W14, so it is now refused without
+The control of the reproduction script upgrades no device before the loss. That is the case of W14, so it is now refused without
 `--device-count`; `test_devices_of_0_3_0_need_their_count` shows that it succeeds with the option.

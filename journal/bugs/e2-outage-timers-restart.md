@@ -1,6 +1,6 @@
 # E2: each change of leader restarted the timers of an outage
 
-**Found by.** An independent tester (a model) of the leader.
+**Found by.** An independent test of the leader.
 
 **Symptom.** With a restart of the leader every 10 s, a dead server was never expelled, and its data kept one
 copy.

@@ -1,6 +1,6 @@
 # E3: a server with a copied address evicted a running one
 
-Found by an independent tester (a model) of the leader.
+Found by an independent test of the leader.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # E4: repair stopped while both gateways of a shared disk were active
 
-**Found by** an independent tester (a model) of replication.
+**Found by** an independent test of replication.
 
 **Symptom.** A returned server stayed `syncing` for as long as two gateways took turns. On real processes, ten segments
 were still degraded after 125 s.

@@ -1,6 +1,6 @@
 # E5: writes before `NBD_CMD_DISC` were dropped
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** libnbd sends `NBD_CMD_DISC` behind its pending writes, closes its sending side and waits for the replies.
 If the disk had a second connection, the gateway discarded those writes.

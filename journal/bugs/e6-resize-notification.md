@@ -1,6 +1,6 @@
 # E6: a resize can fail to reach a vhost-user guest (open)
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** The guest keeps the old size after a gateway restart during a pause, or after a resize between a save and its restore.
 

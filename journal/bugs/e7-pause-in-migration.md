@@ -1,6 +1,6 @@
 # E7: a pause during a migration failed writes that waited for space
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Cause.** The gateway sees the same messages for a pause and for the end of the migration. The table of requests in flight does not
 migrate, so it failed such writes in both cases.
@@ -9,7 +9,7 @@ migrate, so it failed such writes in both cases.
 the destination repeats them. The source holds them too, and must not repeat them after the VM has left. QEMU starts a stopped
 device either to run the guest or because it has reconnected. In the second case, the gateway waits for the guest to use the disk.
 
-The first version took the list's length from QEMU's base. Its tester (a model) killed the destination's gateway during the start, which resets
+The first version took the list's length from QEMU's base. An independent test killed the destination's gateway during the start, which resets
 that base. The next gateway then repeated completed writes from reused memory. The length now comes from the list itself
 (`DestinationThatHasLostItsBaseRepeatsNoCompletedRequest`).
 

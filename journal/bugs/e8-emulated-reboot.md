@@ -1,6 +1,6 @@
 # E8: under emulation, a gateway restart in a cancelled migration breaks the next boot
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Cause.** The new gateway marks all memory dirty. QEMU's `memory_region_set_dirty` also tells its emulator that those pages hold no
 translated code, so later writes do not invalidate that code. KVM translates none.

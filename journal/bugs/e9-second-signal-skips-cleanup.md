@@ -1,6 +1,6 @@
 # E9: import and export under `timeout` left their temporary object
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** `timeout` signals the command and then its process group, and the second signal killed it before
 the cleanup.

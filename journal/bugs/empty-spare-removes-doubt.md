@@ -1,6 +1,6 @@
 # An empty spare confirmed a stale replica in a recovery
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** A server left, and then its spare, before the next write. The two that continued were lost with the metadata.
 `metadata recover --accept-data-loss` served the old data.
@@ -13,5 +13,5 @@
 
 **Test.** `FiveServerEvidenceTest.SpareThatLeftBeforeItsFirstWriteConfirmsNoReplica`.
 
-Another tester (a model) found the same mistake in the command's warning, which also ended after eight disks. It now counts only complete replicas,
+Another test found the same mistake in the command's warning, which also ended after eight disks. It now counts only complete replicas,
 and names every disk: `DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica`.

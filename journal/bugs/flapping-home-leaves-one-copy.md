@@ -1,6 +1,6 @@
 # Writes got one copy beside a home in its flapping delay
 
-**Found by** an independent tester (a model) of the core, by reading, and shown by a second one.
+**Found by** an independent review of the core, by reading, and shown by a second one.
 
 **Symptom.** On three servers, a segment has two current replicas and a delayed home. One current replica fails, and writes are acknowledged
 with one copy for a Paxos round (P7).

@@ -1,6 +1,6 @@
 # `disk attach --force` returned before the handover
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** All metadata servers failed directly after a forced attachment of a detached disk, and the disk never served (P8).
 

@@ -1,6 +1,6 @@
 # A metadata server with a full file system looked healthy
 
-**Found by.** An independent tester (a model) of the fix for 2.17.
+**Found by.** An independent test of the fix for 2.17.
 
 **Symptom.** The member never voted, but `status` showed no problem. Stopping another member then ended all commits.
 

@@ -1,6 +1,6 @@
 # A gateway served a disk with the slot count of a discarded one
 
-Found by an independent tester (a model) of the fix for W26.
+Found by an independent test of the fix for W26.
 
 ## How it showed
 
@@ -21,5 +21,5 @@ That restart.
 
 ## Tests
 
-`MetadataForkTest.GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne`. The tester's script no longer applies,
+`MetadataForkTest.GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne`. The reproduction script no longer applies,
 because its attach command fails.

@@ -1,6 +1,6 @@
 # After a gateway's restart, a spare counted as covering although it did not
 
-**Found by** an independent tester (a model) of the fix for [H8](h8-abandoned-write.md). A second one showed the trim.
+**Found by** an independent test of the fix for [H8](h8-abandoned-write.md). A second one showed the trim.
 
 **Symptom.** A server and the gateway crash with a request in flight, and the gateway restarts. The spare never copies, so the segment depends on its survivor until
 the expulsion. If only the survivor has a trim, its repetition is acknowledged without being sent, and has one copy (P7).

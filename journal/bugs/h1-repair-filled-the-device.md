@@ -1,6 +1,6 @@
 # H1: a catch-up or merge filled its device and never ended
 
-Found by an independent tester (a model) of deployment.
+Found by an independent test of deployment.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ whatever lies above the source's highest data record of each block. Those instal
 Starting the pass only when the device is full would refuse the guest's writes until then. Running it always would delay every repair,
 and again after each interruption.
 
-The tester of this fix (a model) found the same mistake in the new salvage of `disk recover`. It now zeroes its trimmed blocks first too.
+An independent test of this fix found the same mistake in the new salvage of `disk recover`. It now zeroes its trimmed blocks first too.
 
 ## Cost
 

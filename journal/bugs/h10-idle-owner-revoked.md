@@ -1,6 +1,6 @@
 # H10: an idle gateway without a metadata path lost its disk
 
-**Found by** two independent testers (models), of replication and of recorded histories.
+**Found by** two independent tests, of replication and of recorded histories.
 
 **Symptom.** A gateway was cut from the metadata servers, and its disk had been idle for 60 s. A storage server joined or
 restarted. The leader revoked the owner, and all later requests waited until the partition ended.

@@ -1,6 +1,6 @@
 # H11: two gateway restarts without a leader stopped a vhost-user disk for good
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** The disk stalled on a healthy cluster, and pausing and resuming the VM crashed QEMU.
 

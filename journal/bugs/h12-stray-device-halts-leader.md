@@ -1,6 +1,6 @@
 # H12: a device of an earlier installation halted the leader
 
-Found by an independent tester (a model) of the leader.
+Found by an independent test of the leader.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H13: a file system that was full for 2 s stopped all disks until a restart
 
-**Found by** an independent tester (a model) of the block store.
+**Found by** an independent test of the block store.
 
 **Symptom.** Another file fills the file system under sparse device files during one write. Afterwards even reads get no reply.
 
@@ -12,4 +12,4 @@ its reason, and returns by itself. Other errors stay permanent.
 
 **Cost.** None. While every device of a segment lacks space, its reads still wait.
 
-**Tests.** `test_devices_return_when_their_file_system_has_space` fails with 0.4.0; `full_host_test.cc` covers the flush. The tester's case passes.
+**Tests.** `test_devices_return_when_their_file_system_has_space` fails with 0.4.0; `full_host_test.cc` covers the flush. The reproduction script passes.

@@ -1,6 +1,6 @@
 # H14: a shared owner without a storage path blocked the other gateway
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** The owner of a `--shared` disk reached only the metadata servers, and had one pending read. The other
 gateway's requests waited without limit.

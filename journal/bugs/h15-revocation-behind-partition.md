@@ -1,6 +1,6 @@
 # H15: any revocation made a server that was cut from the metadata servers unusable
 
-Found by an independent tester (a model) of the leader. After an unused credential was revoked and a neighbour was killed,
+Found by an independent test of the leader. After an unused credential was revoked and a neighbour was killed,
 writes waited although the gateway reached a copy.
 
 - **Cause:** a revocation replaces the key that signs views and relayed calls. The cut server kept the old key and refused both.

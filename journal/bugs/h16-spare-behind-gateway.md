@@ -1,6 +1,6 @@
 # H16: a returned server did not merge from a spare that only the gateway reached
 
-Found by an independent tester (a model) of replication. Reads waited until the partition ended, although the gateway reached
+Found by an independent test of replication. Reads waited until the partition ended, although the gateway reached
 the returned server and its spare.
 
 - **Cause:** `OwnerPath` relays only for a caller that is itself cut from the leader. Here the source was.

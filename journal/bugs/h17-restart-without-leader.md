@@ -1,6 +1,6 @@
 # H17 (2.3): a restarted server that reached only the gateway served nothing
 
-Known since the planned bypass was built. An independent tester (a model) of replication showed it on real processes:
+Known since the planned bypass was built. An independent test of replication showed it on real processes:
 one replica's server is killed, the other is cut from the metadata servers and restarted, and reads wait until the partition ends.
 
 ## Cause

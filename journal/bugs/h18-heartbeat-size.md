@@ -1,6 +1,6 @@
 # H18: many stalled disks cut their gateway from the leader
 
-**Found by** two independent testers (models), of NBD and of the leader.
+**Found by** two independent tests, of NBD and of the leader.
 
 **Symptom.** With about 200 stalled disks, the leader closed every session of their gateway, and reported it down.
 

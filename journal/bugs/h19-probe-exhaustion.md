@@ -1,6 +1,6 @@
 # H19: healthy TCP connections were closed when many began to write
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** Of 16 connections that sent their first writes together, up to half were closed.
 

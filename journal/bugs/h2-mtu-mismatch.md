@@ -1,6 +1,6 @@
 # H2: an MTU mismatch at one server froze its disks
 
-**Found by** an independent tester (a model) of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** Packets above 1,500 bytes to and from one server were dropped. It stayed `up`, and writes waited.
 

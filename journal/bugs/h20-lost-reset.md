@@ -1,6 +1,6 @@
 # H20: QEMU waited for good after a remote gateway's host restarted
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** The gateway died while its reset was dropped. QEMU waited for a reply on a socket without a timer.
 
@@ -13,7 +13,7 @@ connections in `state_directory`. For each one that its kernel no longer has, `C
 The client's kernel answers that SYN with an ACK, and gets a valid RST. This needs no privilege, and also covers a connection that the
 gateway's own keepalive dropped in a long partition.
 
-Its tester (a model) found that a probe behind a firewall stayed open, and took a new connection from the same port. Probes now last 100 ms, and drop SYNs.
+An independent test found that a probe behind a firewall stayed open, and took a new connection from the same port. Probes now last 100 ms, and drop SYNs.
 
 **Open.** A firewall that drops the SYN leaves QEMU waiting for its keepalive. A valid RST needs the sequence number, which only the client's kernel still has, and
 any packet but a SYN needs a raw socket. The expected failure is `test_client_behind_a_firewall_is_reset_too`.

@@ -1,6 +1,6 @@
 # H21: `server remove` during a metadata backup aborted the leader
 
-**Found by.** An independent tester (a model) of the leader.
+**Found by.** An independent test of the leader.
 
 **Symptom.** The leader exited with `std::out_of_range`.
 

@@ -1,6 +1,6 @@
 # H22: a recovered segment depended on one server
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

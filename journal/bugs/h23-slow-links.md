@@ -1,6 +1,6 @@
 # H23: slow links restarted transfers, or kept a server in use
 
-**Found by** an independent tester (a model) of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** An import over 20 Mbit/s sent its data again and again. A server on 10 Mbit/s was bypassed only briefly.
 

@@ -1,6 +1,6 @@
 # H24: a migration that ends just after a gateway restart does not continue
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** The source's gateway was back before the migration ended, and the disk stopped on the destination.
 

@@ -1,6 +1,6 @@
 # H25: a restarted Paxos member needed a direct quorum
 
-Found by an independent tester (a model) of recorded histories.
+Found by an independent test of recorded histories.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H26: a leader without file descriptors kept leading
 
-**Found by** an independent tester (a model) of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** A restarted gateway could not register, so its disks waited beside two healthy metadata servers.
 
@@ -13,5 +13,5 @@ every 30 s, because all members may have the same limit.
 
 **Test.** `test_leader_without_file_descriptors_hands_over`.
 
-**Second fix.** The tester of the fix found that two members without descriptors handed over only to each other, because `SelectSuccessor`
+**Second fix.** An independent test of the fix found that two members without descriptors handed over only to each other, because `SelectSuccessor`
 broke ties by the lowest address. It now takes the next address after the leader's own: `ElectionTest.RepeatedTransfersReachEveryMember`.

@@ -1,6 +1,6 @@
 # H27: one damaged or shrunken device prevented its server's start
 
-**Found by** two independent testers (models), of the block store and of the deployment.
+**Found by** two independent tests, of the block store and of the deployment.
 
 **Symptom.** A device file is truncated, or `open` fails with `EBADMSG` for a damaged inode. The server exits, with its healthy devices.
 
@@ -11,4 +11,4 @@ Such a device is left out unchanged, like one with malformed properties.
 
 **Cost.** A new file below 4 MiB is reported as `device_unusable`, instead of preventing the start.
 
-**Test.** `test_server_starts_without_a_shrunken_device` fails with 0.4.0. Both testers' cases pass.
+**Test.** `test_server_starts_without_a_shrunken_device` fails with 0.4.0. Both reproduction scripts pass.

@@ -1,6 +1,6 @@
 # H28: a stalled client blocked another connection's reads
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** One client stopped within the payload of a 32 MiB write. Another connection's write of 3 MiB, and the read
 behind it, then waited without limit.

@@ -1,6 +1,6 @@
 # H29: `disk scrub` never ended while a device hung
 
-**Found by.** An independent tester (a model) of devices.
+**Found by.** An independent test of devices.
 
 **Symptom.** The command ran on although the device was down and `--timeout` had passed.
 

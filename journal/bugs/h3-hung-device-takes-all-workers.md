@@ -1,6 +1,6 @@
 # H3: one hung device took its thread's healthy devices offline
 
-**Found by** an independent tester (a model) of the block store.
+**Found by** an independent test of the block store.
 
 **Symptom.** A raw device hangs during a long read of scattered blocks. The other devices of that thread go offline after 2 s.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A queue depth of 128 for each device, and up to 128 sleeping kernel threads for each hung one.
 
-**Test.** `test_reads_on_a_hung_device_block_no_other` fails with 0.4.0. The tester's case passes.
+**Test.** `test_reads_on_a_hung_device_block_no_other` fails with 0.4.0. The reproduction script passes.

@@ -1,6 +1,6 @@
 # H30: `server remove --device` never returned for a path that is not UTF-8
 
-**Found by.** An independent tester (a model) of the leader.
+**Found by.** An independent test of the leader.
 
 **Symptom.** The command repeated its request without end. `disk create --ring-of` timed out with pages of
 protobuf errors.

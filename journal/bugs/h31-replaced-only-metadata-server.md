@@ -1,6 +1,6 @@
 # H31: gateways missed the replacement of the only metadata server
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** The old server was stopped right after `metadata-server replace`, and the gateways never found
 the new one.

@@ -1,6 +1,6 @@
 # H32: one damaged log block lost a whole store
 
-**Found by** an independent tester (a model) of the block store; item 2.16 had recorded it as a limit.
+**Found by** an independent test of the block store; item 2.16 had recorded it as a limit.
 
 **Symptom.** One bit of the log flips on each of two running servers. No scrub notices. After a restart neither store opens.
 
@@ -16,7 +16,7 @@
 
 An existing store takes its parity blocks from its free space at `Open`, and lists them in a table (`ParityTableTest`). That costs about 0.1% of its
 capacity, and one more read of the log. One contiguous extent would need no table, but a fragmented device has none. Shrinking the ring would need a new format.
-An independent tester (a model) found that the table's parity stayed outdated after a downgrade. It is now rebuilt if an earlier release made the last commit.
+An independent test found that the table's parity stayed outdated after a downgrade. It is now rebuilt if an earlier release made the last commit.
 
 **Not covered.** `Open` still refuses a store, and erases nothing, if damage since the last scrub hits: a store of an earlier release that this one has never opened with a sixteenth free; two blocks of a
 group; a log that exceeds its ring; or the last group when a power loss has torn it too. The peers then restore its data.
@@ -25,4 +25,4 @@ group; a log that exceeds its ring; or the last group when a power loss has torn
 and 250 ms of a stop.
 
 **Tests.** `metadata_damage_test.cc` failed before. `metadata_repair_test.cc` damages each log block in turn, where `DamagedLogBlockFailsOpen` used to show
-the refusal. The tester's case passes.
+the refusal. The reproduction script passes.

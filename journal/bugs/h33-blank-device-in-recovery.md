@@ -1,6 +1,6 @@
 # H33: a blank device in a recovery locked its server out
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 

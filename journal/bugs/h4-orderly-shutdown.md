@@ -1,6 +1,6 @@
 # H4: after an orderly shutdown, disks waited for the server that stopped last
 
-**Found by** an independent tester (a model) of deployment.
+**Found by** an independent test of deployment.
 
 **Symptom.** The gateway and then the servers are stopped in turn. The last server does not start again, and its segments wait.
 

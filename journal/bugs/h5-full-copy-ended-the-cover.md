@@ -1,6 +1,6 @@
 # H5: a returned server that copied everything could no longer merge its spare
 
-Found by independent testers (models) of replication and of recorded histories.
+Found by independent tests of replication and of recorded histories.
 
 ## How it showed
 

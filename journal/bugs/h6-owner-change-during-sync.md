@@ -1,6 +1,6 @@
 # H6: a change of owner ended the spare's cover
 
-**Found by** independent testers (models) of replication, of recorded histories and of the core.
+**Found by** independent tests of replication, of recorded histories and of the core.
 
 **Symptom.** The survivor fails, and the segment waits, in two histories. The owner changed while the returned replica was syncing. Or the spare
 restarted after a change of owner and an overflow of its change log.

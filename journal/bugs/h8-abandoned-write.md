@@ -1,6 +1,6 @@
 # H8: one abandoned write made the whole segment wait
 
-**Found by** the developers (2.6), and reproduced by an independent tester (a model) of replication.
+**Found** during development (2.6), and reproduced by an independent test of replication.
 
 **Symptom.** A server fails together with the owner, with a write that its peer lacks. After the takeover the survivor fails, the server returns, and the segment waits.
 
@@ -12,8 +12,8 @@
    the returned survivor replaces each. Until then reads of the layers that see it wait, and the replica stays `merging`.
 2. A spare starts its full copy at a takeover if the lost owner completed no write with it. It still covers, as in [H7](h7-target-of-a-move.md).
 
-An independent tester (a model) of this fix found that the leader took such a merge for a whole copy, so `server remove` and `credential revoke` accepted the survivor.
-The replica now reports the blocks as damage, which makes the segment `unavailable`. The same tester found that a snapshot kept an overwritten block unreadable.
+An independent test of this fix found that the leader took such a merge for a whole copy, so `server remove` and `credential revoke` accepted the survivor.
+The replica now reports the blocks as damage, which makes the segment `unavailable`. The same test found that a snapshot kept an overwritten block unreadable.
 
 If the survivor returns wiped, the block is lost, and the segment rightly stays `merging`: `status` advises `disk recover`, which ends it
 (`RecoveryEndsTheMergeAfterTheSurvivorIsWiped`).

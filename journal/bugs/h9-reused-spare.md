@@ -1,6 +1,6 @@
 # H9: a spare that missed its removal could not be merged
 
-Found by an independent tester (a model) of snapshots.
+Found by an independent test of snapshots.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ When the survivor then fails, the segment waits, although the returned server an
 
 The config says that the spare comes from outside it (`is_new_spare`). A replica that sees this for a membership in which it has
 taken no write deletes its data, as the missed view would have. A replica with a gap and no membership keeps its data: a reader of this
-fix (a model) noticed that an interrupted salvage leaves a spare in that state.
+fix noticed that an interrupted salvage leaves a spare in that state.
 
 Rejected: deleting the old records whenever a spare skips writes, or whenever `is_covered` is set. A former spare that stayed in the
 config, or a covering one whose replay failed, holds the only second copy of writes that the absent replica lacks.

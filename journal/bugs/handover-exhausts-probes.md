@@ -1,6 +1,6 @@
 # One change of owner closed a healthy TCP connection
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** With slow drives, a quarter of the handovers of a `--shared` disk closed the new owner's NBD connection, and failed its writes.
 

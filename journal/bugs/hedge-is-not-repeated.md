@@ -1,6 +1,6 @@
 # A hedged read that failed once was not repeated
 
-**Found by** an independent tester (a model), from reading.
+**Found by** an independent review, from reading.
 
 **Symptom.** One replica is silent and is not bypassed, for example without a metadata majority. The other refuses the hedge
 once, or its connection is reset. A snapshot read then waited for the silent replica.

@@ -1,6 +1,6 @@
 # An idle disk's old idle mark let a guest run with lost pages
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A running VM had a busy disk, and an idle one with [idle marks](w21-paused-vm-saved-state.md) from an earlier gateway restart.
 That gateway died after a migration had stopped the first disk. QEMU lost the dirty log, every ring had a mark, and the guest ran.

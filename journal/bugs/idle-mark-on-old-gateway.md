@@ -1,6 +1,6 @@
 # A gateway of 0.4.0 refuses a VM that was paused during its source's upgrade
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** A vhost-user VM was paused while its gateway restarted as 0.5.0. Still paused, it migrated to a gateway of 0.4.0, where its device stayed stopped.
 

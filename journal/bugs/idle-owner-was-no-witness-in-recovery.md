@@ -1,6 +1,6 @@
 # An owner that had only read was no witness in `metadata recover`
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent test, on real processes.
 
 **Symptom.** A gateway restarts and reads block B. The metadata is lost, and both replicas return from images that precede B.
 After `metadata recover`, the same gateway process read the older data.

@@ -1,6 +1,6 @@
 # `disk import` and `disk export` ignored `--timeout`
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** Both waited without end at an unavailable segment.
 

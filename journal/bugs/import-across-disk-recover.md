@@ -1,6 +1,6 @@
 # An import continued across `disk recover`
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Two servers are lost while an import reads its trailing zeros. The operator detaches and recovers the temporary disk, as
 `status` advises. The import exits with 0, and publishes a disk with zeroed blocks.

@@ -1,6 +1,6 @@
 # `disk import` accepted a file that shrank
 
-**Found by.** An independent tester (a model) of the operators' commands, as a lead.
+**Found by.** An independent test of the operators' commands, as a lead.
 
 **Symptom.** The reader reported the full size for a file that was truncated during the import, so the rest of
 the disk would be zeros.

@@ -1,6 +1,6 @@
 # A gateway restart while QEMU pauses a VM makes its saved state unusable (open)
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** The gateway stopped while QEMU's `stop` waited for requests. The paused VM was saved 10 s later, and did not run when restored.
 

@@ -1,6 +1,6 @@
 # An isolated gateway had all healthy servers bypassed
 
-Found by an independent tester (a model) of tunnels. A gateway and one storage server were cut from all other nodes, but the server
+Found by an independent test of tunnels. A gateway and one storage server were cut from all other nodes, but the server
 still reached the metadata servers. It became the only member of its segments, and writes got one copy. When it failed too, the disk was
 unavailable, although three healthy servers held every write.
 

@@ -20,7 +20,7 @@ there and to the metadata servers. Those pass it on to the nodes that ask them f
 tunnel through the new server, and continues with two copies. A gateway that gets the list connects to the last servers, and so can carry their tunnels.
 At most 32 nodes of each role get the list at a time, in turns of 4 s, and it has up to 32 addresses.
 
-The first version announced only to the last server. A review (by a model) showed that a metadata server without a leader, or another gateway, can be the only node on both sides.
+The first version announced only to the last server. A review showed that a metadata server without a leader, or another gateway, can be the only node on both sides.
 
 ## What the gateway cannot know
 

@@ -1,6 +1,6 @@
 # A replica that was kept for its blocks could be a witness after a rollback
 
-**Found by** an independent tester (a model) of the core, from reading. It was shown only in a unit test.
+**Found by** an independent review of the core, from reading. It was shown only in a unit test.
 
 **Symptom.** A replica is bypassed during a move, is kept because it may hold a block's last intact copy, and returns from an old image. If both
 current replicas and the owner then fail, it and the move's target count as a joint witness of too old a version.

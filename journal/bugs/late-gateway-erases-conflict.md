@@ -1,6 +1,6 @@
 # A replica that was dropped at the end of a generation lost its conflict
 
-**Found by** an independent tester (a model) of the fixes to metadata recovery.
+**Found by** an independent test of the fixes to metadata recovery.
 
 **Symptom.** After a rollback without a witness, the gateway stayed down until re-mirroring had begun. The peer returned, and deleted its
 acknowledged writes without a report.

@@ -1,6 +1,6 @@
 # A leader behind an MTU mismatch kept leading
 
-**Found by.** An independent tester (a model) of deployments, by reading.
+**Found by.** An independent review of deployments, by reading.
 
 **Symptom.** In the simulator, a leader whose connections stalled at the first long frame stayed in office.
 

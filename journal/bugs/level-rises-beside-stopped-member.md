@@ -1,6 +1,6 @@
 # The feature level rose while a metadata server was stopped
 
-**Found by** an independent tester (a model) of the operators' tools, from reading.
+**Found by** an independent review of the operators' tools, from reading.
 
 **Symptom.** An upgraded metadata server was stopped, for example for a downgrade. The level rose without it, and its earlier release could not rejoin.
 

@@ -1,6 +1,6 @@
 # A disk limit lengthens a migration's downtime
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** With 16 MiB queued under `--bandwidth 1M`, the VM was stopped for 8 to 16 s. docs/fairness.md said that a migration never waits for a limit.
 

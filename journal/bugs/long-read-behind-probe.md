@@ -1,6 +1,6 @@
 # A long read hung behind another connection's probe
 
-**Found by** an independent tester (a model) of the [fix for W4](w4-abandoned-writes.md), which caused it. No release has it.
+**Found by** an independent test of the [fix for W4](w4-abandoned-writes.md), which caused it. No release has it.
 
 **Symptom.** Over TCP, a read of more than 2 MiB with a contiguous reply never ended if it had waited in `ConnectionFence`.
 

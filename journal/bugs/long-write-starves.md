@@ -1,6 +1,6 @@
 # A long NBD write starved behind shorter ones
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** Beside a connection that kept writes of 4 MiB in flight, a write of 32 MiB to the same disk never started.
 

@@ -1,6 +1,6 @@
 # A slot of a lost device was never evacuated
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** The smallest of three full servers loses one of its two devices. Two segments keep one copy for good, although four devices are 25% full.
 

@@ -1,6 +1,6 @@
 # Requests wait for a merge from several spares (open)
 
-**Found by** an independent tester (a model) of the core, once on real processes: 13 s for 100 MiB at 8 MiB/s.
+**Found by** an independent test of the core, once on real processes: 13 s for 100 MiB at 8 MiB/s.
 
 **Symptom.** A spare is replaced during an outage, and the survivor fails. The segment's requests wait until the returned server has merged the first spare (M4).
 

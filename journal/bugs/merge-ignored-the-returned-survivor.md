@@ -1,6 +1,6 @@
 # A disk waited for a whole merge although its complete replica had returned
 
-Found by an independent tester (a model) of the core.
+Found by an independent test of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A failed device write during a merge hung the storage thread
 
-Found by an independent tester (a model) of the core.
+Found by an independent test of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A migration's source repeated old writes after the VM had left
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A migration completed while the source's gateway was down, and the operator reset the VM, as `status` said. When that gateway
 returned, the source's QEMU reconnected, and its old requests overwrote newer data.
@@ -12,6 +12,6 @@ says to resume the source, or to kill both. The destination also refuses an [idl
 followed. Without that rule, both ends would execute it.
 
 **A wrong first fix.** With one mark for a stop and for an idle queue, that rule also refused a clean migration whose guest had run before the
-destination's gateway returned. The tester of the fix found that; `DestinationServesARequestThatPrecedesItsStart` shows it.
+destination's gateway returned. An independent test of the fix found that; `DestinationServesARequestThatPrecedesItsStart` shows it.
 
-**Test.** `DestinationRefusesARequestThatFollowedTheIdleMark`, and that of W15. The tester's script no longer applies, because it resets the destination.
+**Test.** `DestinationRefusesARequestThatFollowedTheIdleMark`, and that of W15. The reproduction script no longer applies, because it resets the destination.

@@ -1,6 +1,6 @@
 # A deposed owner's watermark made a stale segment serve after a recovery
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** After `metadata recover --accept-data-loss`, a segment rightly awaited `disk recover`. A restart of its former gateway, or a detach,
 made it serve old data with health `ok`.

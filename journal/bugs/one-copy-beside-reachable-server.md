@@ -1,6 +1,6 @@
 # Writes got one copy although the gateway reached a second server
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A server without a replica of the gateway's disks was cut from the metadata servers only. A home died, and no other server
 could be the spare. Writes were acknowledged with one copy (P7).
@@ -22,7 +22,7 @@ With a larger ring, all of whose other servers had failed, writes had one copy u
 
 A server that was silent until its expulsion does not get those 3 s; simulator seeds 44012187 and 44012281 showed that delay.
 
-Nor does the bypass of a faulty member: a tester (a model) showed that its exclusion ended meanwhile, so it rejoined and refused the write in a loop
+Nor does the bypass of a faulty member: a test showed that its exclusion ended meanwhile, so it rejoined and refused the write in a loop
 (`RefusedTombstoneTest.WaitForATunnelDoesNotReadmitTheSpare`).
 
 **Limit.** A shared disk that already has one member does not wait again at each change of owner.

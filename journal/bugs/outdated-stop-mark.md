@@ -1,6 +1,6 @@
 # An outdated stop mark let a migration's source overwrite acknowledged writes
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A gateway died while QEMU started a vhost-user device, so the stop mark stayed, and the guest queued writes behind it. The VM migrated
 and wrote more. The first gateway returned, and its QEMU made it execute the old writes.

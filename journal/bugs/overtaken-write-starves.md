@@ -1,6 +1,6 @@
 # A partial write to a slow segment was restarted without end
 
-**Found by** an independent tester (a model) of the gateway, from the code. It was a regression of [overtaking](2.8-overlap-with-unavailable-segment.md) that no release had.
+**Found by** an independent review of the gateway, from the code. It was a regression of [overtaking](2.8-overlap-with-unavailable-segment.md) that no release had.
 
 **Symptom.** In the simulator, one segment answered after 2 s. An unaligned write that extended into it never finished while its other blocks were being read.
 

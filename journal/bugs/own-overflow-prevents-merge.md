@@ -1,6 +1,6 @@
 # A syncing replica whose change log has overflowed cannot merge a former spare
 
-**Found by** an independent tester (a model) of the fixes for spares.
+**Found by** an independent test of the fixes for spares.
 
 **Symptom.** A server syncs, its spare stops, and its change log overflows. The survivor fails and the spare returns, but the segment waits (P4).
 

@@ -1,6 +1,6 @@
 # A shared owner that was cut from some servers blocked the other gateway
 
-**Found by** an independent tester (a model) of the tunnels.
+**Found by** an independent test of the tunnels.
 
 **Symptom.** The owner of a `--shared` disk reached the leader and at least one storage server, but not all that a pending
 request needed. The other gateway waited until the partition healed.
@@ -13,7 +13,7 @@ been silent for 5 s, unless a transfer to it progresses. It asks again when a cu
 servers in all; the leader then bypasses the rest. An owner that has stopped with unfinished requests also releases during a
 pending snapshot, whose cut it could never complete.
 
-**Regressions**, found by an independent tester (a model) of this fix:
+**Regressions**, found by an independent test of this fix:
 - The owner also yielded if both servers of a segment were paused, and some of its writes then failed. It now asks the leader about each silent
   member, and does not count one that is down (`SharedOwnerTest.OwnerKeepsTheDiskIfNoGatewayCanUseASegment`). An older leader refuses that question, and the owner then yields.
 - On a disk with two servers, a gateway that reached one home and a possible spare never asked again. It now tries 5 s after it has yielded

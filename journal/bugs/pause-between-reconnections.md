@@ -1,6 +1,6 @@
 # A VM that is paused between the reconnections of its disks cannot be restored
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** After a gateway restart, a VM was paused when QEMU had reconnected only some of its vhost-user disks. Its saved state was complete, but refused.
 

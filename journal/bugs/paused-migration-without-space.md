@@ -1,6 +1,6 @@
 # A paused VM with a write that lacked space ran on its destination with a dead disk
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Cause.** QEMU does not migrate the table of requests in flight. The destination took the resulting base for an invalid ring, and let the guest run.
 

@@ -1,6 +1,6 @@
 # A member with hung storage prevented every election
 
-Found by an independent tester (a model) of the core.
+Found by an independent test of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leader with hung storage kept leading
 
-Suspected by an independent tester (a model) of the core, and reproduced in a unit test.
+Suspected in an independent test of the core, and reproduced in a unit test.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A damaged WAL frame dropped acknowledged Paxos commits
 
-Found by an independent tester (a model) of the core.
+Found by an independent test of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Unanswered writes used up a TCP connection's probes
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** While a disk was throttled, one connection wrote and another sent overlapping requests. The gateway closed the
 writer at its sixth write.

@@ -1,6 +1,6 @@
 # A deep queue took healthy hard drives offline
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** On devices of 250 IOPS, a sequential read of randomly written data took every device offline, and write sets shrank to one server.
 A delta sync took the survivor offline, and a merge under a seal its spare, so that the merge never ended.

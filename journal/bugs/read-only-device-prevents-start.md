@@ -1,6 +1,6 @@
 # A read-only device prevented the start of its server
 
-**Found by** an independent tester (a model) of the operators' tools, from reading.
+**Found by** an independent review of the operators' tools, from reading.
 
 **Symptom.** One write-protected device kept all devices of its server offline.
 

@@ -1,6 +1,6 @@
 # Reads of damaged blocks starved the repair that they waited for
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Reads waited for a server that had the intact copy of their blocks. After its return, the sync ran at 7 KiB/s, and they kept waiting.
 

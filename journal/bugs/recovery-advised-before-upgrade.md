@@ -1,6 +1,6 @@
 # `status` advised accepting a loss where an upgrade restores the disk
 
-**Found by** an independent tester (a model) of metadata recovery.
+**Found by** an independent test of metadata recovery.
 
 **Symptom.** During an upgrade, a segment waited for the upgrade of its spare. `disk_unavailable` named only the lost server and advised
 `disk recover --accept-data-loss`. After a metadata recovery, it said "Bring those back" and named no server.

@@ -1,6 +1,6 @@
 # A metadata recovery hid a conflict that its backup lacked
 
-**Found by** an independent tester (a model) of the fix for conflicting histories, and the developer (a model) who followed its leads.
+**Found by** an independent test of the fix for conflicting histories, and from its leads.
 
 **Symptom.** After a rollback without a witness, the metadata was lost before a backup had the record of the absent peer.
 `metadata recover` succeeded. The peer became current and lost its acknowledged writes, and `status` had no `writes_missing`. The same
@@ -22,4 +22,4 @@ so the command refuses and names the device.
 
 **Cost.** While a segment has an entry, each change of its config also sends the disk record. Two fields, in the stored record and in the inventory.
 
-**Tests.** `ConflictRecoveryTest`, `ConflictRecoveryDuringUpgradeTest` and `AbsentReplicasTest`, which failed before. The tester's script passes.
+**Tests.** `ConflictRecoveryTest`, `ConflictRecoveryDuringUpgradeTest` and `AbsentReplicasTest`, which failed before. The reproduction script passes.

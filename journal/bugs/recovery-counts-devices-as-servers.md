@@ -1,6 +1,6 @@
 # A recovery counted each unknown device as a lost server
 
-**Found by.** An independent tester (a model) of the fix for 1.6, and simulator seed 31022159 at `4fac9ad`.
+**Found by.** An independent test of the fix for 1.6, and simulator seed 31022159 at `4fac9ad`.
 
 **Symptom.** Without a backup, the loss of one server with two devices left over half of the segments waiting for `disk
 recover`. In the seed, the backup listed devices that had been replaced and emptied since, with the same effect.

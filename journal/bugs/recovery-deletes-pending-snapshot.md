@@ -1,6 +1,6 @@
 # A recovery deleted a finished snapshot
 
-Suspected by an independent tester (a model) of metadata recovery, and reproduced in the simulator.
+Suspected in an independent test of metadata recovery, and reproduced in the simulator.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A recovery forgot that a replica was merging
 
-**Found by.** An independent tester (a model) of the operators' tools, by reading.
+**Found by.** An independent review of the operators' tools, by reading.
 
 **Symptom.** The spare and the metadata were lost during a merge. The segment then waited for `disk recover`, although the
 merging replica and the returned survivor together had every write.

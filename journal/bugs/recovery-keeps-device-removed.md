@@ -1,6 +1,6 @@
 # A recovery removed a device that had returned
 
-Suspected by an independent tester (a model) of the operator's commands, and reproduced in the simulator.
+Suspected in an independent test of the operator's commands, and reproduced in the simulator.
 
 ## How it showed
 

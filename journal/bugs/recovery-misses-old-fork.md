@@ -1,6 +1,6 @@
 # A recovery overlooked a fork before the recorded terms
 
-Found by an independent tester (a model) of the fix for W26.
+Found by an independent test of the fix for W26.
 
 ## How it showed
 
@@ -34,5 +34,5 @@ links the two. With the option, it names them. That also refuses the innocent ca
 `test_devices_of_0_3_0_without_a_common_term_need_accepted_data_loss` show the refusal.
 A fork among such stores at equal versions was missed [until 0.6.0](../recovery-without-guesses.md).
 
-The tester's script passes with storage servers of 0.4.0. Its variant with many leader changes no longer applies, because the
+The reproduction script passes with storage servers of 0.4.0. Its variant with many leader changes no longer applies, because the
 restarted gateway refuses the restored history. Without the gateway's file `last-update`, the recovery names both histories and refuses.

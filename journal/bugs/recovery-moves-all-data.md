@@ -1,6 +1,6 @@
 # A recovery without a backup moved all data
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

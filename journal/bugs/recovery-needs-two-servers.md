@@ -1,6 +1,6 @@
 # Without a backup, a recovery needed two storage servers
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** With one server left and no backup, `metadata recover --accept-data-loss` asked for a second server, and adding one changed
 nothing. No command could reach the intact data.

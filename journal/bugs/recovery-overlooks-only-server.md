@@ -1,6 +1,6 @@
 # A recovery overlooked the writes of the only server that ran
 
-**Found by** a developer (a model), as the remainder of [1.6](1.6-old-backup-serves-stale-data.md).
+**Found** during development, as the remainder of [1.6](1.6-old-backup-serves-stale-data.md).
 
 **Symptom.** One server took writes while all others were down or unreachable, and was then lost with the metadata.
 `metadata recover --accept-data-loss` served the older data, and only named the disk.

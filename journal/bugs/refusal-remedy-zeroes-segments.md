@@ -1,6 +1,6 @@
 # The remedy for a refused `disk recover` erased intact segments
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** The command could not tell which of two replicas was newer, and said to stop one server and repeat it. The second run replaced
 every segment whose only current copy was on that server by zeros.
@@ -12,4 +12,4 @@ and the runbook say to stop no server. Remembering the refused segments was reje
 
 **Cost.** An option, and a field in the request.
 
-**Test.** `OverflowedRecoveryTest.GivesUpANamedReplicaWhileItsServerRuns`. The tester's script waits for the old message, and passes with the option in place of the stop.
+**Test.** `OverflowedRecoveryTest.GivesUpANamedReplicaWhileItsServerRuns`. The reproduction script waits for the old message, and passes with the option in place of the stop.

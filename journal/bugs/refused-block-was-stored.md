@@ -1,6 +1,6 @@
 # A refused write of one block had been stored
 
-**Found by** an independent tester (a model), as a lead from reading `RefuseWrite`. The simulator reproduced it.
+**Found by** an independent test, as a lead from reading `RefuseWrite`. The simulator reproduced it.
 
 **Symptom.** A write failed with `ENOSPC`, and later reads returned its data.
 

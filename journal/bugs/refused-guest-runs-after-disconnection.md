@@ -1,6 +1,6 @@
 # A detach or a gateway restart let a refused guest run
 
-**Found by** the developers, as a remainder of [W15](w15-incomplete-migration.md).
+**Found** during development, as a remainder of [W15](w15-incomplete-migration.md).
 
 **Symptom.** A destination had refused a VM whose migration lost pages. Its disk was detached or its gateway restarted, as in a rolling
 restart, and the guest ran.

@@ -1,6 +1,6 @@
 # Three defects of refused and repeated patches
 
-**Found by** an independent tester (a model), after servers began to apply [partial blocks](../partial-blocks.md).
+**Found by** an independent test, after servers began to apply [partial blocks](../partial-blocks.md).
 
 | symptom | cause | fix | test |
 |---|---|---|---|

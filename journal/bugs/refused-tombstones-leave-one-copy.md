@@ -1,6 +1,6 @@
 # A spare at 86% refused a trim, and writes then had one copy
 
-**Found by** an independent tester (a model) of the fixes for spares.
+**Found by** an independent test of the fixes for spares.
 
 **Symptom.** One of three nearly full servers fails, and the guest rewrites its data and trims free space. A quarter of the later overwrites have one copy (P7).
 
@@ -8,7 +8,7 @@
 
 **Fix.** It takes them up to 98%, where the leader knows that the device is out of space, unless the log's overflow exceeds 15% of the device.
 
-**Cost.** Tombstones can take space that re-mirroring needs. Another tester (a model) showed that overwrites then get `ENOSPC`, where they used to get one copy
+**Cost.** Tombstones can take space that re-mirroring needs. Another test showed that overwrites then get `ENOSPC`, where they used to get one copy
 (`KnownBugTrimsDuringAnOutageMakeOverwritesFail`). A limit of 95% would avoid that, but would acknowledge writes with one copy again, which is worse.
 
 **Beyond those 15%** the old limit applies, so that trims alone cannot fill a device. A faulty replica on a device over 84% full therefore sets `lacks_spare_space`

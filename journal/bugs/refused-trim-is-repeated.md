@@ -1,6 +1,6 @@
 # A trim whose tombstones did not fit was reissued without end
 
-**Found by** an independent tester (a model), from reading.
+**Found by** an independent review, from reading.
 
 **Symptom.** A device at 100% refuses a trim that frees nothing, because a snapshot shares its blocks. If every current replica
 did so, the trim and all later writes of its segment waited, while the disk got a new generation every second. It was reproduced

@@ -1,6 +1,6 @@
 # Two releases applied one registration differently
 
-**Found by** an independent tester (a model) of the fix for renumbered devices. No release had it.
+**Found by** an independent test of the fix for renumbered devices. No release had it.
 
 **Symptom.** A drive was renumbered during an upgrade. Under the first upgraded leader, a new disk no longer existed.
 

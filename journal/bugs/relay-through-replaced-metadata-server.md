@@ -1,6 +1,6 @@
 # Repair asked replaced metadata servers to relay
 
-**Found by.** An independent tester (a model) of deployments, by reading.
+**Found by.** An independent review of deployments, by reading.
 
 **Symptom.** After `metadata-server replace`, a replica that could not reach its source directly stayed `syncing` unless
 a gateway carried a tunnel.

@@ -1,6 +1,6 @@
 # The results of `server remove` misled
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 | symptom | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A repeated trim did not reach a spare that had missed the first
 
-**Found by** an independent tester (a model) of the fixes to `disk recover`.
+**Found by** an independent test of the fixes to `disk recover`.
 
 **Symptom.** A spare takes a write, misses its trim, and rejoins. The guest trims the range again, and the survivor is lost. After
 `disk recover --accept-data-loss`, the range holds its old data.

@@ -1,6 +1,6 @@
 # `metadata-server replace` made a server of an old release a voter
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** At feature level 2, the replacement still runs 0.4.0. It becomes a voter and exits at the state's format. With one
 metadata server, or with another one down, the cluster then has no leader until that server is upgraded.

@@ -1,6 +1,6 @@
 # A finished write stayed reserved for 10 s after a change of owner
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A gateway finished a large write while another asked for the shared disk. For 10 s, writes that fit got `ENOSPC`.
 

@@ -1,6 +1,6 @@
 # A reset after a recovery deleted the last intact copy of a block
 
-**Found by.** An independent tester (a model) of repair, by reading.
+**Found by.** An independent review of repair, by reading.
 
 **Symptom.** A `disk recover` was started, and a server returned before it gave anything up. After a later `metadata
 recover`, the other server's older replica was deleted. A block that was damaged on the newer replica then gave `EIO`.

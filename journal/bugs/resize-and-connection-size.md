@@ -1,6 +1,6 @@
 # NBD connections had the wrong size around a resize
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** An old connection could write beyond the size that it was told. A connection that was opened right after
 `disk resize` once got the old size.

@@ -1,6 +1,6 @@
 # `disk resize` returned before a reconnecting gateway had the size
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** During a partition of 1.6 s, the command succeeded, and a new connection got the old size.
 

@@ -1,6 +1,6 @@
 # A server in a restart loop delayed unrelated segments by 20 s
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** One server restarts every second. Both homes of another segment fail, one returns, and requests wait for 20 s (M4).
 

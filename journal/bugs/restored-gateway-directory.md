@@ -1,6 +1,6 @@
 # A restored runtime directory made a stale replica current
 
-**Found by** an independent tester (a model) of the core. The fix of [W12](w12-owner-witness-is-lost.md) caused it.
+**Found by** an independent test of the core. The fix of [W12](w12-owner-witness-is-lost.md) caused it.
 
 **Symptom.** A gateway's `runtime_directory` is backed up. A server is bypassed, and a write follows. The survivor, the spare and the gateway
 are killed, and the backup is restored in place, in the same boot. The bypassed server becomes current, and the write is reverted everywhere.
@@ -10,7 +10,7 @@ are killed, and the backup is restored in place, in the same boot. The bypassed 
 **Fix.** No restore can preserve a file's change time. `instances` records its own, to the second, and lists nothing if that differs. A tool
 that restores only the changed files preserves their modification times, so an array is final only if its two times are equal.
 
-A tester (a model) of that fix restored the directory under a running gateway, which sent the mapped array as final at the detach.
+A test of that fix restored the directory under a running gateway, which sent the mapped array as final at the detach.
 It now sends a private copy (`RunningOwnerIgnoresARevertedFile`).
 
 **Left.** An array that alone is overwritten by a plain copy, or a file system that is reverted to a snapshot in the same boot, leaves no

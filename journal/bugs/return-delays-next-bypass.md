@@ -1,6 +1,6 @@
 # A server's return through a tunnel stalled another gateway for 3.3 s
 
-**Found by** an independent tester (a model) of the tunnels.
+**Found by** an independent test of the tunnels.
 
 **Symptom.** A server was cut from all nodes but one gateway. The disks of another gateway stalled for 3.3 s.
 

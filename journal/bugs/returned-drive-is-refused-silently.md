@@ -1,6 +1,6 @@
 # A replaced drive that returns after a recovery is refused without a problem
 
-**Found by** an independent tester (a model) of the fixes to metadata recovery.
+**Found by** an independent test of the fixes to metadata recovery.
 
 **Symptom.** A replaced drive returns after `metadata recover`. It is not used, `status` shows no problem, and only its server's log says to format it.
 

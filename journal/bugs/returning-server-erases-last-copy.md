@@ -1,6 +1,6 @@
 # A returning server erased a segment's last copy
 
-**Found by.** An independent tester (a model) of the operators' tools.
+**Found by.** An independent test of the operators' tools.
 
 **Symptom.** A server was away until its segments had been re-mirrored, and then both new copies were lost. The runbook says to
 start that server. It deleted its replicas, and `disk recover` continued with zeros.
@@ -20,7 +20,7 @@ generation, which an unavailable segment cannot enter.
 | case | now |
 |---|---|
 | One current replica ran. | It is listed unless two run. |
-| Its device hung, or its process paused for 2 s, as another tester (a model) showed. | The store lists its segments from memory. Without an answer, the registration is repeated. |
+| Its device hung, or its process paused for 2 s, as another test showed. | The store lists its segments from memory. Without an answer, the registration is repeated. |
 | The metadata had been recovered since its last update. | It is listed, unless that recovery found a replica of a superseded history on the store. A replaced store that the state had forgotten is refused after a recovery, like a missing one, and keeps its data. |
 
 A kept replica takes space that a spare or a copy may need. The leader then drops one each second, of a segment with a running current

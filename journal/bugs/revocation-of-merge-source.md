@@ -1,6 +1,6 @@
 # `credential revoke` cut off the spare of a merging replica
 
-**Found by.** An independent tester (a model) of the operators' commands, as a lead.
+**Found by.** An independent test of the operators' commands, as a lead.
 
 **Symptom.** The revocation succeeded without `--force`, and reads of unmerged blocks waited.
 

@@ -1,6 +1,6 @@
 # Two steps of "Accepting data loss" failed as written
 
-**Found by.** An independent tester (a model) of the runbook.
+**Found by.** An independent test of the runbook.
 
 **Symptom.** `disk detach` exited with 1 for a dead gateway, although it detached. With one server left, `disk recover`
 needed another one.

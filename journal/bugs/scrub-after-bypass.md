@@ -1,6 +1,6 @@
 # `disk scrub` exited with 1 directly after health `ok`
 
-**Found by** two independent testers (models) of the core.
+**Found by** two independent tests of the core.
 
 **Symptom.** "6 not fully compared", in three of three runs with a device of 4 MB/s.
 

@@ -1,6 +1,6 @@
 # An interrupted merge under a seal started again at its first block
 
-**Found by** an independent tester (a model) of the core. It broke R4.
+**Found by** an independent test of the core. It broke R4.
 
 **Symptom.** On slow devices, each attempt was interrupted before its end, so the segment never served.
 

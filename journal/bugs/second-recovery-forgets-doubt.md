@@ -1,6 +1,6 @@
 # A second metadata recovery served a segment that the first had stopped
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** A segment awaited `disk recover` after `metadata recover --accept-data-loss`. The metadata was lost again before the new
 leader's first backup. After the second recovery, the segment served overwritten data. This repeated on real processes.

@@ -1,6 +1,6 @@
 # A server that was not bypassed exited 2.02 s after SIGTERM
 
-**Found by** an independent tester (a model) of the fix for [H4](h4-orderly-shutdown.md), with two servers and an absent owner.
+**Found by** an independent test of the fix for [H4](h4-orderly-shutdown.md), with two servers and an absent owner.
 
 **Cause.** The handover timeout was the whole 2 s that L5 allows.
 

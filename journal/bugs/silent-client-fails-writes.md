@@ -1,6 +1,6 @@
 # A network outage failed the writes of a TCP client
 
-**Found by** two independent testers (models) of the gateway. It was a regression that no release had.
+**Found by** two independent tests of the gateway. It was a regression that no release had.
 
 **Symptom.** After an outage of the gateway's host, an overtaken write of an open connection got `EIO`. Also, N overlapping writes of a silent client
 held a `--shared` disk for 3N seconds.
@@ -12,7 +12,7 @@ When the client answers, it is submitted again, and needs a new proof if an over
 exceeds TCP's longest backoff. The gateway then closes the connection instead of answering `EIO`, so QEMU repeats the write. That also covers a
 connection that has no byte left for a probe.
 
-**Regressions**, found by an independent tester (a model) of this fix:
+**Regressions**, found by an independent test of this fix:
 - Such writes still counted as requests at the storage servers, so a saturated gateway kept the disk's other connections waiting for 148 s. They no
   longer count, nor toward the disk's long writes, within 128 MiB (`NbdLimitsTest.SuspendedWritesBlockNoOtherConnection`).
 - Every new submission needed a new proof, which never arrived in time behind 4 s of queued replies. It is now needed only as above, and may take twice as long as the

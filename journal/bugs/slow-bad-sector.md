@@ -1,6 +1,6 @@
 # One slow bad sector kept its device offline while the peer was away
 
-**Found by** an independent tester (a model) of the operators' tools and devices.
+**Found by** an independent test of the operators' tools and devices.
 
 **Symptom.** One server was stopped, and one sector of its peer failed after 7 s. Undamaged disks on that device waited 7 to 41 s,
 again and again, and re-mirroring hardly advanced.

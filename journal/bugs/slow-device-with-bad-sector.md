@@ -1,6 +1,6 @@
 # A slow device with one bad sector delayed its server without limit
 
-**Found by** an independent tester (a model) of [the earlier fix](dying-device-blocks-start.md), from the code.
+**Found by** an independent test of [the earlier fix](dying-device-blocks-start.md), from the code.
 
 **Symptom.** Each operation of a device takes 3 s, and one read fails. Its server's other devices wait for the whole recovery.
 

@@ -1,6 +1,6 @@
 # A gateway kept a very slow path to one server
 
-**Found by** an independent tester (a model) of the recent fixes. No release has it.
+**Found by** an independent test of the recent fixes. No release has it.
 
 **Symptom.** With 200 kbit/s from a gateway to one server, a write of 1 MiB took 22 s. 0.4.0 used a relay within 0.5 s.
 

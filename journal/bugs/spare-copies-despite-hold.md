@@ -1,6 +1,6 @@
 # Spares copied everything despite the re-mirroring hold, and without space
 
-**Found by** an independent tester (a model) of a fix for [H8](h8-abandoned-write.md).
+**Found by** an independent test of a fix for [H8](h8-abandoned-write.md).
 
 **Symptom.** With a rack down, every spare without a cover started a full copy after 60 s or at a takeover, and the devices filled (R3).
 

@@ -1,6 +1,6 @@
 # A segment waited for its survivor after its spare had left during a sync
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A returned server syncs. Its spare restarts, a write follows, and the syncing server restarts too. When the survivor then dies, requests
 wait for it, although every block is on a running server (P4).

@@ -1,6 +1,6 @@
 # `disk_stalled` described a healthy segment
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** an independent test, as a lead.
 
 **Symptom.** A read of segments 0 and 1 waited for segment 1, and `status` described segment 0.
 

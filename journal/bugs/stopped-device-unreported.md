@@ -1,6 +1,6 @@
 # A migration hid a stopped vhost-user device from `status`
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** `vm_device_stopped` ended when a migration began, although the disk still hung. If the migration completed, the destination got the base 0.
 

@@ -1,6 +1,6 @@
 # A stopped spare hid the writes of a lost survivor
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** A server failed, and later its spare. The survivor wrote alone, and was lost with the metadata. After
 `metadata recover --accept-data-loss`, the first two merged and served overwritten data.

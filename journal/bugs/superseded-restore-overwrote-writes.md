@@ -1,6 +1,6 @@
 # A superseded rollback overwrote later writes
 
-**Found by** an independent tester (a model), on real processes and without a server fault.
+**Found by** an independent test, on real processes and without a server fault.
 
 **Symptom.** `snapshot rollback` is suspended after it has reserved the disk. The operator repeats it, and a VM then attaches, writes
 and detaches. The first command resumes and overwrites those writes, with no undo snapshot. It fails only at its last step.

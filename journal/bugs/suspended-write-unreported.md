@@ -1,6 +1,6 @@
 # `status` did not report a write that waited for its silent client
 
-**Found by** a developer (a model), who listed it as a known issue.
+**Found** during development, and listed as a known issue.
 
 **Symptom.** A TCP client's host fell silent while its write had to be repeated. The write waited for up to 150 s, and `status` showed no problem (O2).
 

@@ -1,6 +1,6 @@
 # T1: the migration test could lose a race with its migration
 
-**Found by** CI. An independent tester (a model) of vhost-user showed the race.
+**Found by** CI. An independent test of vhost-user showed the race.
 
 **Symptom.** `test_migration_copies_every_page_that_the_gateway_wrote` waited in vain for the guest's reads.
 

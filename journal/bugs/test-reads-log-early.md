@@ -1,6 +1,6 @@
 # Tests read a daemon's log before it was written
 
-**Found by** a developer (a model), when `test_damaged_file_is_unchanged_until_an_operator_erases_it` failed on a loaded machine.
+**Found** during development, when `test_damaged_file_is_unchanged_until_an_operator_erases_it` failed on a loaded machine.
 
 **Cause.** A background thread writes the log, so a daemon can be ready before its earlier lines are in the file. The expected line was there afterwards.
 

@@ -1,6 +1,6 @@
 # A tunnel kept an isolated owner of a shared disk, and the other gateway waited
 
-**Found by** an independent tester (a model) of the tunnels. It was a regression that no release had.
+**Found by** an independent test of the tunnels. It was a regression that no release had.
 
 **Symptom.** The owner of a `--shared` disk reached only one storage server, which reached only the other gateway or the
 metadata servers. With one pending write on the owner, the other gateway's requests waited without limit.

@@ -1,6 +1,6 @@
 # A server that one gateway reached was never re-mirrored for the others
 
-Found by an independent tester (a model) of tunnels. A storage server was cut from all nodes but one gateway. The segments of another
+Found by an independent test of tunnels. A storage server was cut from all nodes but one gateway. The segments of another
 gateway stayed `offline`, `current`, `spare` beyond the expulsion timeout, and froze when the survivor failed.
 
 - **Cause:** evacuation and expulsion need an outage, which the tunnel ends. Nothing followed from a lasting `kUnreachable` exclusion.

@@ -1,6 +1,6 @@
 # `--uid` had no effect if the socket's path was too long
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** an independent test, as a lead.
 
 **Symptom.** `disk attach --uid` succeeded, and that user could not open the socket.
 

@@ -1,6 +1,6 @@
 # A device whose reads all failed stayed `current`
 
-**Found by** an independent tester (a model) of the core, from an earlier tester's lead.
+**Found by** an independent test of the core, from an earlier test's lead.
 
 **Symptom.** Every read of a device fails, and its writes succeed. `disk scrub` reports all blocks as restored, health stays `ok`, and nothing is re-mirrored.
 
@@ -11,4 +11,4 @@ down, unless it holds an only copy. The scrub of the metadata finds an idle devi
 
 **Cost.** One more read for each restored block.
 
-**Test.** `unreadable_device_test.cc` failed before. The tester's case passes.
+**Test.** `unreadable_device_test.cc` failed before. The reproduction script passes.

@@ -1,6 +1,6 @@
 # An unreadable sector of a lost block prevented a drain
 
-**Found by.** An independent tester (a model) of the operators' tools.
+**Found by.** An independent test of the operators' tools.
 
 **Symptom.** The drain never ended, and reads of the block waited. `status` advised `disk recover`, which was refused.
 

@@ -1,6 +1,6 @@
 # An unused queue hid the pages that a migration had lost
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** The source's gateway stopped after QEMU had stopped a disk's used queue, and before its unused one. The guest ran on the
 destination, where completed reads held the buffers' old content, and it stored that.

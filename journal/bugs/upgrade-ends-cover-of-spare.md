@@ -1,6 +1,6 @@
 # An upgrade ended the cover of a spare
 
-**Found by** an independent tester (a model) of the operators' tools.
+**Found by** an independent test of the operators' tools.
 
 **Symptom.** A spare's change log overflowed under 0.4.0. After the upgrade the survivor was lost, and the absent server returned.
 The segment waited, and `disk recover --give-up` lost acknowledged writes with either name, although the two replicas had them all.
@@ -12,7 +12,7 @@ The segment waited, and `disk recover --give-up` lost acknowledged writes with e
 So the flag is also trusted if the disk is still in its first layer. `--give-up` now omits a replica
 only for the blocks whose newest version is unknown. With the returned server's name, it keeps every write in this case.
 
-The first version also trusted a disk with snapshots if all records were in one layer. Its tester (a model) brought W1 back with a tombstone above a
+The first version also trusted a disk with snapshots if all records were in one layer. An independent test brought W1 back with a tombstone above a
 tombstone, which that scan missed (`FlagIsNotTrustedIfTheSecondLayerHasOnlyTombstones`).
 
 **Cost.** One scan of such a spare's index at its upgrade, and a field in `CatchUp`. If a server ignores the field, the leader omits the whole replica.

@@ -1,6 +1,6 @@
 # An upgrade with the metadata servers last stored no disk records
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

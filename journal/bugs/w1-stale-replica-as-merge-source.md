@@ -1,6 +1,6 @@
 # W1: a stale replica was merged as if it were a spare
 
-Found by an independent tester (a model) of snapshots. Versions 0.3.0 and 0.4.0 have it.
+Found by an independent test of snapshots. Versions 0.3.0 and 0.4.0 have it.
 
 ## How it showed
 

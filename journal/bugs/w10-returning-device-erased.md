@@ -1,6 +1,6 @@
 # W10: a device that was missing for one start lost a block's last copy
 
-**Found by** an independent tester (a model) of the block store.
+**Found by** an independent test of the block store.
 
 **Symptom.** With `device_files.size`, a server starts before its file system is mounted, and creates a blank file. When the real file
 returns, its replicas are deleted, although one holds the only intact copy of a block.
@@ -12,4 +12,4 @@ restores it on its return. The server still creates the missing file, because a 
 
 **Cost.** If the device is really gone, reads of such a block wait until `disk recover --accept-data-loss`, instead of failing at once.
 
-**Test.** `returning_device_test.cc` failed before. The tester's case passes.
+**Test.** `returning_device_test.cc` failed before. The reproduction script passes.

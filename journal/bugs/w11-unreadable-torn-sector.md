@@ -1,6 +1,6 @@
 # W11: an unreadable torn sector destroyed the block's acknowledged data
 
-**Found by** an independent tester (a model) of the block store.
+**Found by** an independent test of the block store.
 
 **Symptom.** Power fails during an unacknowledged overwrite, the torn sector reads as `EIO`, and the peer starts late. The delta
 sync replaces the peer's intact block by the damage, and every later read fails.
@@ -11,7 +11,7 @@ unreadable torn log block or commit block kept the whole store from opening.
 **Fix and cost.** Those of [W3](w3-damaged-last-batch.md). The last batch is never acknowledged now, so recovery drops it whenever a
 block of it is unreadable.
 
-**Test.** `LastBatchTest.UnreadableBlockDropsAnUnacknowledgedBatch`, which failed before. The tester's case passes.
+**Test.** `LastBatchTest.UnreadableBlockDropsAnUnacknowledgedBatch`, which failed before. The reproduction script passes.
 
 **The same mistake elsewhere.** A format upgrade wrote both superblocks in one transfer, so one power loss could make both unreadable. They now go with
 different commits; `FormatUpgradeWritesOneSuperblockAtATime` failed before.

@@ -1,6 +1,6 @@
 # W12: a rollback was accepted once its witness, the owner, had gone
 
-**Found by.** An independent tester (a model) of replication.
+**Found by.** An independent test of replication.
 
 **Symptom.** A server returned with an image from just before the last acknowledged writes, while its peer was
 down. It served old data, and the returning peer was reverted, (1) after a detach and attach, although the
@@ -47,7 +47,7 @@ A peer that returns compares its own watermark with the end of that generation. 
 watermark covers them.
 `MissingWitnessTest.KnownBugRollbackIsAcceptedIfTheMachineOfTheOwnerFailsToo` shows the remainder.
 
-**Later.** A second tester (a model) found that the leader discarded the watermarks of a gateway that restarted after
+**Later.** A second test found that the leader discarded the watermarks of a gateway that restarted after
 two changes of owner. A segment now remembers the owner of its generation. The `final_watermark` searches in `spec/`
 check the final watermark with rollbacks, merges and leases.
 

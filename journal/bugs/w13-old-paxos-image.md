@@ -1,6 +1,6 @@
 # W13: a Paxos member with an old image elects a leader that lacks commands
 
-Found by an independent tester (a model) of replication.
+Found by an independent test of replication.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ The witnesses that do survive are now used:
 - A damaged WAL no longer turns a member into an old image.
 
 A gateway also keeps its last term and the installation ID in its runtime directory, and so stays a witness after its
-restart. The read in the tester's script therefore gets no old data, but the command is still missing until a recovery. The
+restart. The read in the reproduction script therefore gets no old data, but the command is still missing until a recovery. The
 default directory is on tmpfs, so this witness ends with a reboot of its host.
 
 ## Cost

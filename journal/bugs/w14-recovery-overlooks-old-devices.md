@@ -1,6 +1,6 @@
 # W14: a recovery overlooked devices of 0.3.0
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

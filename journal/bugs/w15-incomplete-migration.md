@@ -1,6 +1,6 @@
 # W15: a guest ran with pages that its migration had lost
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** The source's gateway restarted while a migration stopped the second of two disks. On the destination,
 completed reads of the first disk held the buffers' old content, and the guest stored it.

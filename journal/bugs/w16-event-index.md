@@ -1,6 +1,6 @@
 # W16: the gateway wrote behind the used ring
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** With `queue-size=256`, SeaBIOS never booted. No fault was needed.
 

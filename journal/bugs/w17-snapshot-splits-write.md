@@ -1,6 +1,6 @@
 # W17: a snapshot held part of a write that succeeded
 
-**Found by** an independent tester (a model) of NBD.
+**Found by** an independent test of NBD.
 
 **Symptom.** The partitioned owner of a `--shared` disk had an unfinished write. It was forced and snapshotted within
 2 s. The write succeeded, and the snapshot held only some of its stripes.

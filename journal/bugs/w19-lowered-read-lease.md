@@ -1,6 +1,6 @@
 # W19: a lowered `read_lease` allowed a stale read
 
-**Found by.** A review of the design, as a documented limit. An independent tester (a model) of replication
+**Found by.** A review of the design, as a documented limit. An independent test of replication
 reproduced it.
 
 **Symptom.** A new leader with a shorter lease finished a takeover while the partitioned owner still read

@@ -1,6 +1,6 @@
 # W2: zeroed blocks read as an old snapshot's data after a merge
 
-Found by an independent tester (a model) that checked recorded histories. Only version 0.4.0 has it.
+Found by an independent test that checked recorded histories. Only version 0.4.0 has it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W20: an export continued across `disk recover`
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** An export that waited for a lost segment continued with zeros, exited with 0, and replaced a good
 backup.

@@ -1,6 +1,6 @@
 # W21: a VM that was paused during a gateway restart saved a state that did not load
 
-**Found by** an independent tester (a model) of vhost-user.
+**Found by** an independent test of vhost-user.
 
 **Symptom.** The save or migration succeeded, and the destination's QEMU exited with an inconsistent `last_avail_idx`.
 

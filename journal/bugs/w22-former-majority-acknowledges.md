@@ -1,6 +1,6 @@
 # W22: a former majority acknowledged commands
 
-Found by an independent tester (a model) of the operator's commands.
+Found by an independent test of the operator's commands.
 
 ## How it showed
 

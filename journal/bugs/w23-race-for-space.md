@@ -1,6 +1,6 @@
 # W23: a write failed with `ENOSPC` after changing blocks
 
-**Found by** the simulator (item 1.11), and shown on real processes by an independent tester (a model) of devices.
+**Found by** the simulator (item 1.11), and shown on real processes by an independent test of devices.
 
 **Symptom.** Two gateways each wrote 32 MiB to devices with space for one such write. Both filled the devices, and a
 refused write had changed part of its range.
@@ -15,7 +15,7 @@ racing gateways at least one sees the other. It then withdraws its claim and tri
 Small claims skip that round trip. Each reply states an allowance, which is 5% of the device divided among the connected
 gateways. All allowances fit above the 90% limit, however outdated the replies are.
 
-The first version reserved a request's whole length if that fitted. An independent tester (a model) showed that a long
+The first version reserved a request's whole length if that fitted. An independent test showed that a long
 overwrite then made other writes fail in a half empty cluster. Only new blocks are reserved now; see
 `RefusedZerosTest.LongOverwriteLeavesTheFreeSpaceToOthers`.
 

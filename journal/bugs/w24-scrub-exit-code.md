@@ -1,6 +1,6 @@
 # W24: `disk scrub` succeeded without checking a replica
 
-**Found by.** A review of the design. An independent tester (a model) of devices reproduced it.
+**Found by.** A review of the design. An independent test of devices reproduced it.
 
 **Symptom.** With the server of a damaged replica stopped, the command printed a note and exited with 0.
 

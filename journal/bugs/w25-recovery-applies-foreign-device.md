@@ -1,6 +1,6 @@
 # W25: a recovery applied a device of an earlier installation
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 
@@ -37,5 +37,5 @@ One more round of requests, which lists the inventories before the fence.
 
 `StrayDeviceTest`, at three pairs of feature levels, and
 `DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. 0.6.0 [refuses](../recovery-without-guesses.md) the
-remainder. The tester's script no longer applies: it
+remainder. The reproduction script no longer applies: it
 waits for the leader to ask for a recovery. The tests run the recovery without that request.

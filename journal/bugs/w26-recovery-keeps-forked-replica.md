@@ -1,6 +1,6 @@
 # W26: a recovery kept the stale replica that restored metadata servers had promoted
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W27: a metadata rollback past a recent snapshot was undetected
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W28: a recovery guessed the slot count
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W29: a recovery during an upgrade truncated a disk
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 
@@ -24,5 +24,5 @@ Larger first updates at feature level 0.
 
 ## Tests
 
-`test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data` in `test_recovery_of_old_releases.py`. The tester's script now
+`test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data` in `test_recovery_of_old_releases.py`. The reproduction script now
 ends at the refusal of W14; the test passes `--device-count`.

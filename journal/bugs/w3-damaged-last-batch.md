@@ -1,6 +1,6 @@
 # W3: damage to the last batch reverted acknowledged writes
 
-**Found by** an independent tester (a model) of the block store. It includes item 1.1, which 0.4.0 documented as a limit.
+**Found by** an independent test of the block store. It includes item 1.1, which 0.4.0 documented as a limit.
 
 **Symptom.** All nodes are killed, one bit of the last write flips on one server, and its peer starts 5 s later. The read
 returns the old data, and the delta sync overwrites the peer's intact copy with it.
@@ -45,7 +45,7 @@ device writes nothing more. The format version and the protocol are unchanged, a
 
 ## Tests
 
-`last_batch_test.cc` and `last_write_damage_test.cc`; both failed before. The tester's case with two copies passes. The case with a sole survivor
+`last_batch_test.cc` and `last_write_damage_test.cc`; both failed before. The reproduction script with two copies passes. The case with a sole survivor
 no longer applies as written: it waits for health `ok`, but the write's only copy is damaged, so `status` now reports `blocks_lost`.
 `SoleSurvivorFailsTheReadInsteadOfReturningOlderData` has the same steps, and requires `EIO`.
 

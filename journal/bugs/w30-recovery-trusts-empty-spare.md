@@ -1,6 +1,6 @@
 # W30: a recovery took an empty spare for a witness
 
-Found by an independent tester (a model) of metadata recovery.
+Found by an independent test of metadata recovery.
 
 ## How it showed
 

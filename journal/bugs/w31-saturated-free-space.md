@@ -1,6 +1,6 @@
 # W31: a device with 4 GiB of free space admitted any amount
 
-**Found by** an independent tester (a model) of requests.
+**Found by** an independent test of requests.
 
 **Symptom.** Two concurrent `NO_HOLE` zeroings of 2.5 GiB, of which one fitted, both failed after erasing data.
 

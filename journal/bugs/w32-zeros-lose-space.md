@@ -1,6 +1,6 @@
 # W32: a snapshot gave away the space of a `NO_HOLE` overwrite
 
-**Found by** an independent tester (a model) of requests.
+**Found by** an independent test of requests.
 
 **Symptom.** A long overwrite with allocated zeros needed no new space. After a snapshot, another disk took its space,
 and it failed with everything zeroed.

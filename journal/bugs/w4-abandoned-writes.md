@@ -1,6 +1,6 @@
 # W4: a closed connection's writes overwrote newer ones
 
-**Found by** an independent tester (a model) of NBD. The variants below were leads from reading.
+**Found by** an independent test of NBD. The variants below were leads from reading.
 
 **Symptom.** A client of a `--shared` disk was killed while `disk limit`, or a pause of its gateway, held its writes.
 Its successor wrote through the other gateway. The first gateway then took the disk back and executed the old writes.

@@ -1,6 +1,6 @@
 # W5: `disk recover` erased the segments of a server that paused
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** Two neighbours were lost. A third server paused for under a second as `disk recover` started, and
 its intact segments became zeros.

@@ -1,6 +1,6 @@
 # W6: a failed `disk recover` erased data later
 
-**Found by.** An independent tester (a model) of the operators' commands.
+**Found by.** An independent test of the operators' commands.
 
 **Symptom.** `disk recover` exited with 1, the lost servers returned intact, and their segments were zeroed.
 An old `recovery_generation` had the same effect: under a later leader, adding
@@ -18,7 +18,7 @@ so the command needs no default timeout of its own.
 **Cost.** A change of leader fails the command, which must be run again. The leader can go on for under a
 second after the command is killed.
 
-A leader of an earlier release still acts on `recovery_generation`. A second tester (a model) lost data in that
+A leader of an earlier release still acts on `recovery_generation`. A second test lost data in that
 way, after a refused command in the middle of an upgrade. So the command is refused until every metadata server is
 upgraded or replaced; `RecoveryDuringUpgradeTest` shows it.
 

@@ -1,6 +1,6 @@
 # W7: `disk recover` erased reachable data
 
-Found by independent testers (models) of operations, deployment and replication.
+Found by independent tests of operations, deployment and replication.
 
 ## How it showed
 
@@ -39,7 +39,7 @@ Three changes keep evidence that was discarded. Without the last, 10 of 960 mode
 - A full copy raises the horizon at its end, not at its start, so the writes of an earlier run stay logged. The Spin model does the same.
 - A repair in the change log names its lowest layer.
 
-The tester of this fix (a model) was refused in 5 of 16 runs after a crash during a full copy, whose cursor was stored one commit after its records.
+An independent test of this fix was refused in 5 of 16 runs after a crash during a full copy, whose cursor was stored one commit after its records.
 The cursor now follows them at once (`CopyCursorTest`).
 
 ## What is still refused

@@ -1,6 +1,6 @@
 # W8: `server remove --device` discarded a block's only intact copy
 
-**Found by.** An independent tester (a model) of devices.
+**Found by.** An independent test of devices.
 
 **Symptom.** `status` showed `blocks_unavailable`, the removal of the absent device succeeded, and the block
 gave EIO after the device had returned.

@@ -1,6 +1,6 @@
 # W9: a store that was listed twice was destroyed, or taken for rolled back
 
-**Found by** two independent testers (models), of the deployment and of the leader.
+**Found by** two independent tests, of the deployment and of the leader.
 
 **Symptom.** With one drive under two paths and two threads, its data was discarded within 35 s. With a device and its copy, the
 server never registered, and the intact device then counted as rolled back.
@@ -13,9 +13,9 @@ server there, and waits in `DeviceRegistry` for the UUIDs of all threads. Two eq
 its original. A device that answers only after its timeout is not written either. Discards begin with the first map from the leader.
 
 **Cost.** A slow or hung device delays the other threads' start by up to five times `device_timeout`. The first version waited for every log's replay without a limit,
-which an independent tester (a model) found; `test_slow_device_delays_no_other_thread_for_long` shows that. A cluster with a node of 0.3.0 discards nothing.
+which an independent test found; `test_slow_device_delays_no_other_thread_for_long` shows that. A cluster with a node of 0.3.0 discards nothing.
 
 **Not covered.** Two processes with the same server's credential, on two paths of one drive, both write their boot records to it. The
 refused one no longer discards.
 
-**Tests.** `test_device_identity.py` fails with 0.4.0. Both testers' cases pass.
+**Tests.** `test_device_identity.py` fails with 0.4.0. Both reproduction scripts pass.

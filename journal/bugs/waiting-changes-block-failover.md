@@ -1,6 +1,6 @@
 # Changes that waited blocked every failover
 
-**Found by** an independent tester (a model), from reading.
+**Found by** an independent review, from reading.
 
 **Symptom.** 4,096 segments wait for the lease of a paused gateway, and a server dies. Other disks stall until that lease ends.
 

@@ -1,6 +1,6 @@
 # A queue whose used index had wrapped to 0 needed no stop mark
 
-**Found by** the developers, from the fix of [W15](w15-incomplete-migration.md), and reproduced with a guest that made exactly 65,536 requests.
+**Found** during development, from the fix of [W15](w15-incomplete-migration.md), and reproduced with a guest that made exactly 65,536 requests.
 
 **Symptom.** The VM migrated while the source's gateway was down, and the destination let the guest run.
 
@@ -13,5 +13,5 @@ the first start in a QEMU. Later starts ignore that entry, in case a driver keep
 
 **Tests.** `QueueWhoseUsedIndexWrappedToZeroNeedsAndGetsAStopMark` and the two after it.
 
-**The same mistake elsewhere.** A tester (a model) of this fix read that a base of 0 was never taken for a saved one, so a guest with a stale used index ran.
+**The same mistake elsewhere.** A review of this fix found that a base of 0 was never taken for a saved one, so a guest with a stale used index ran.
 At a device's first start it now is; `DestinationTakesABaseThatWrappedToZeroForAnIncompleteState` failed before.

@@ -1,6 +1,6 @@
 # A waiting read blocked the overwrite that would have ended its wait
 
-**Found by** an independent tester (a model) of replication.
+**Found by** an independent test of replication.
 
 **Symptom.** A read waited for an absent replica, because one of its blocks was damaged or held an abandoned write. Writes to that block, and to the read's
 intact blocks, waited too, even after the reader had disconnected.

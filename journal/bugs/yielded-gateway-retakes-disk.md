@@ -1,6 +1,6 @@
 # A gateway that had yielded a shared disk returned too early, or too late
 
-**Found by** two independent testers (models) of the gateway. Both were regressions of [yielding](partly-cut-shared-owner.md) that no release had.
+**Found by** two independent tests of the gateway. Both were regressions of [yielding](partly-cut-shared-owner.md) that no release had.
 
 | symptom | cause | fix |
 |---|---|---|
