@@ -7,7 +7,11 @@
 2. Do 240 servers, 400 gateway processes and 3,000 disks hold 600,000 operations a second with no stall over 1 s, through failures? One machine
    reaches about 100,000. [The earlier run](scale.md#sizing) needed 8 cores for three servers. This is asked only after the same layout has passed on one machine at a light load.
 
-The first is answered. The second was not run, because the rehearsal failed. [docs/fleet.md](../docs/fleet.md#repeating-the-runs) has its commands.
+3. The rehearsal ended in an election storm, on a machine whose cores the leader shared with 660 other processes. Do metadata servers with their own machines have it too?
+   The storm needs the reports of 400 gateways and the registrations of 240 servers, so the cluster of the second question is also the least that answers this one.
+4. Where is the limit when the load rises, how much of it is the network's, and what would bound 1,000 servers at 5 million operations a second?
+
+The first is answered. The others take one run on 174 machines with 1,220 cores. Before it, a few machines of one core check the scripts, the real partition and the real power loss.
 
 ## The rehearsal
 
