@@ -92,6 +92,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [What broke at 240 and 1,000 servers](scale.md)
 - [What the kernel alone costs](kernel-floor.md)
 - [What the simulator checks, and when](simulator-checks.md)
+- [The failing seeds of 0.6.0](failing-seeds.md)
 - [When to start re-mirroring a server that is down](early-remirroring.md)
 - [Where new blocks go on a full device](block-allocation.md)
 - [Where the documents contradicted each other or the requirements](promises-against-documents.md)

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "simulation/seeded_run/episodes.h"
 
 namespace petal {
@@ -20,6 +22,27 @@ Status WaitForServerState(Run& run, const std::string& name, const std::string& 
     }
   }
   return absl::DeadlineExceededError(name + " did not reach the state " + state);
+}
+
+// The servers with a device that is up and not drained.
+StatusOr<size_t> CountUsableServers(Run& run) {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
+  return std::ranges::count_if(listing.servers(), [](const pb::ServerInfo& server) {
+    return std::ranges::count(server.devices(), "up", &pb::DeviceInfo::state) != 0;
+  });
+}
+
+// The leader drains a device with many damaged blocks, which can leave too few servers for a
+// further drain. Only then is a refusal correct, and the drain must start once a server is added.
+Status StartDrain(Run& run, const std::string& fields) {
+  while (true) {
+    Status status = run.cluster.CallAdmin("drain_server", fields).status();
+    if (!absl::IsFailedPrecondition(status)) return status;
+    PETAL_ASSIGN_OR_RETURN(const size_t server_count, CountUsableServers(run));
+    if (server_count > run.config.GetMaxCopyCount()) return status;
+    RecordFault("added server", run.cluster.AddStorageNode().GetName());
+    PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  }
 }
 
 // The server returns, or other faults begin, while its slots move.
@@ -52,7 +75,7 @@ Status RunDrainServer(Run& run) {
   const std::string fields = fmt::format("name: '{}'", node.GetName());
   RecordFault("drain", node.GetName());
   run.StartLoad();
-  PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("drain_server", fields).status());
+  PETAL_RETURN_IF_ERROR(StartDrain(run, fields));
   run.RunRandomFaults(run.random.DrawBelow(10));
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_RETURN_IF_ERROR(WaitForServerState(run, node.GetName(), "drained"));
@@ -69,7 +92,7 @@ Status RunOutageDuringMigration(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_ASSIGN_OR_RETURN(const std::set<std::string> shared_names, run.ListSharedDisks());
   const std::string fields = fmt::format("name: '{}'", run.faults.DrawStorageNode().GetName());
-  PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("drain_server", fields).status());
+  PETAL_RETURN_IF_ERROR(StartDrain(run, fields));
   run.cluster.WaitForMark("metadata.move_slots", 2s).IgnoreError();
   run.io_workload.StartDenseWrites();
   run.simulation.RunFor(run.random.DrawDuration(0s, run.random.DrawOneOf({5ms, 50ms})));

@@ -15,6 +15,33 @@ struct Filler {
   uint64_t written_bytes = 0;
 };
 
+// The servers with a device that is up and below the fill limit for new disks.
+StatusOr<size_t> CountServersWithSpace(Run& run) {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
+  return std::ranges::count_if(listing.servers(), [](const pb::ServerInfo& server) {
+    return std::ranges::any_of(server.devices(), [](const pb::DeviceInfo& device) {
+      return device.state() == "up" && device.used_bytes() * 100 < device.capacity_bytes() * 85;
+    });
+  });
+}
+
+// Snapshots and clones of the other disks can fill the drives first. Only then is a refusal
+// correct, and the disk must be created once enough servers are added.
+Status CreateFillerDisk(Run& run, const Filler& filler) {
+  const int slot_count = run.random.DrawOneOf({4, 32});
+  const size_t copy_count = run.admin_workload.DrawCopyCount();
+  const std::string fields = fmt::format("name: '{}' size_bytes: {} slot_count: {} copy_count: {}",
+                                         filler.name, filler.size, slot_count, copy_count);
+  while (true) {
+    Status status = run.cluster.CallAdmin("create_disk", fields).status();
+    if (!absl::IsFailedPrecondition(status)) return status;
+    PETAL_ASSIGN_OR_RETURN(const size_t server_count, CountServersWithSpace(run));
+    if (server_count >= copy_count) return status;
+    RecordFault("added server", run.cluster.AddStorageNode().GetName());
+    PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  }
+}
+
 // Creates one for each gateway.
 StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
   std::vector<Filler> fillers;
@@ -22,11 +49,7 @@ StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
     const Filler& filler = fillers.emplace_back(
         Filler{&gateway, fmt::format("filler{}", run.simulation.GetEventCount()),
                run.config.cluster.drive_size * run.cluster.GetStorageNodes().size()});
-    const int slot_count = run.random.DrawOneOf({4, 32});
-    const std::string fields =
-        fmt::format("name: '{}' size_bytes: {} slot_count: {} copy_count: {}", filler.name,
-                    filler.size, slot_count, run.admin_workload.DrawCopyCount());
-    PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("create_disk", fields).status());
+    PETAL_RETURN_IF_ERROR(CreateFillerDisk(run, filler));
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(filler.name, gateway.GetName()))
             .status());

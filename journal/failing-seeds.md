@@ -1,0 +1,16 @@
+# The failing seeds of 0.6.0
+
+Each seed replays with `petal_simulator --seed N -v` at its commit.
+
+| seed | commit | failure | cause | state |
+|---|---|---|---|---|
+| 509006, 511646 | `4e21675e` | no intact copy of a block | Both reach a [lost index leaf](bugs/lost-index-leaf.md) and an overflow of a change log. | open |
+| 710018 | `ea71f2b7` | no intact copy of a block | A leaf is lost while the only peer is away, and the change log overflows. The peer's full copy installs the lost records. | open |
+| 511086 | `4e21675e` | `disk create` is refused | The test was wrong. Clones had filled both 8 MiB drives to 89%, over the limit of 85% for a new disk. | test replaced |
+| 512982 | `26177bb5` | `server drain` is refused | The test was wrong. The leader had drained the only device of one of three servers, because it had damaged many blocks. | test replaced |
+| 512076 | `26177bb5` | a shared disk's write is aborted | It was [sent during `metadata recover`](bugs/recovery-aborts-shared-write.md). | known issue |
+
+## The replaced tests
+
+Accepting a refusal would have ended these episodes early, and would have hidden a wrong one. Instead, the episode checks the
+reason against `server list`, adds a server, and requires that the command then succeeds. A seed without a refusal keeps its schedule.
