@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "simulation/scenarios/mirror_scenario.h"
@@ -79,6 +81,15 @@ TEST_F(DamagedFrameTest, ReadWaitsIfEveryCopyOfAnAcknowledgedFrameIsLost) {
   right_->Start();
   StartAllButRight();
   EXPECT_EQ(RunRequest(kReadFirstBlock, 20s).code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(DamagedFrameTest, KnownBugOtherBlocksWaitForALostFrame) {
+  ASSERT_NO_FATAL_FAILURE(WriteFrameAndLosePower());
+  for (const StorageNode* node : {left_, right_}) DestroyFrameBlocks(*node, {0, 3});
+  right_->Start();
+  StartAllButRight();
+  const Status status = RunRequest({RequestKind::kRead, kBlockSize}, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
 TEST_F(DamagedFrameTest, OnlyCopyWritesNoFrameUntilItsPeerIsCurrent) {

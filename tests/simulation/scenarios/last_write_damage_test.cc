@@ -180,6 +180,18 @@ class FullThirdServerTest : public FullSpareTest {
     simulation_.RunFor(1s);
   }
 
+  void SubmitWriteAndFillSpare() {
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(RunRequest(kWriteFirstBlock));
+    network_.SetLinkLatency("gateway-0", third_->GetName(), 100ms);
+    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk",
+                                            {RequestKind::kWrite, kBlockSize, 2 * kBlockSize},
+                                            [this](const Status& status) { result_ = status; }));
+    ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 100));
+    simulation_.RunFor(10s);
+    ASSERT_TRUE(HasReached("storage.out_of_space"));
+  }
+
   StorageNode* third_ = nullptr;
 };
 
@@ -190,15 +202,13 @@ TEST_F(FullThirdServerTest, NoWriteIsAcknowledgedWithOneCopyDuringADrain) {
   EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(FullThirdServerTest, KnownBugWriteInFlightWaitsForAFullSpare) {
+  ASSERT_NO_FATAL_FAILURE(SubmitWriteAndFillSpare());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result_.has_value()), "result_");
+}
+
 TEST_F(FullThirdServerTest, WriteThatAFullSpareRefusesWaitsForSpace) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  network_.SetLinkLatency("gateway-0", third_->GetName(), 100ms);
-  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, kBlockSize, 2 * kBlockSize},
-                                          [this](const Status& status) { result_ = status; }));
-  ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 100));
-  simulation_.RunFor(10s);
-  ASSERT_TRUE(HasReached("storage.out_of_space"));
+  ASSERT_NO_FATAL_FAILURE(SubmitWriteAndFillSpare());
   ASSERT_EQ(result_, std::nullopt);
   EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
   ASSERT_OK(RunRequest(kReadFirstBlock, 1s));
@@ -578,6 +588,11 @@ TEST_F(LostSpaceTest, WriteWaitsAndSucceedsOnceSpaceIsFree) {
   for (const StorageNode* node : {left_, right_}) GetStore(*node).DeleteReplica(kFiller);
   ASSERT_TRUE(simulation_.RunUntil([&] { return result_ == absl::OkStatus(); }, 5s));
   ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(LostSpaceTest, KnownBugOverlappingReadWaitsForSpace) {
+  const Status status = RunRequest({RequestKind::kRead, kStripeSize - kBlockSize});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
 TEST_F(LostSpaceTest, SnapshotAndDiskCanBeDeleted) { DeleteSnapshotAndDisk(); }

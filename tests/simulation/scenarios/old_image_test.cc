@@ -167,6 +167,12 @@ TEST_P(DamagedTailTest, SegmentWaitsForThePeersOlderBlock) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_P(DamagedTailTest, KnownBugOtherBlocksWaitForADamagedTail) {
+  ASSERT_NO_FATAL_FAILURE(DamageUnacknowledgedWrite());
+  const Status status = RunRequest({RequestKind::kRead, kBlockSize});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
+
 TEST_P(DamagedTailTest, OperatorCanGiveUpThePeer) {
   ASSERT_NO_FATAL_FAILURE(DamageUnacknowledgedWrite());
   cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/recovery/missing_stores.h"
 #include "protocol/geometry.h"
@@ -506,6 +507,15 @@ TEST_F(MultipleDeviceRecoveryTest, DiskRecoveryAfterOneLostServerKeepsEveryWrite
   ASSERT_OK(ReadDisk());
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk@first' gateway: 'gateway-0'"));
   ASSERT_OK(ReadDisk(0, "disk@first"));
+}
+
+TEST_F(MultipleDeviceRecoveryTest, KnownBugIntactSegmentsWaitForTheDiskRecovery) {
+  DestroyMetadata();
+  RestartServersAndGateways();
+  GetStorage(1).Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  const StatusCode code = ReadDisk().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DEADLINE_EXCEEDED");
 }
 
 TEST_F(MultipleDeviceRecoveryTest, BypassedLostServerStopsNoSegmentWithoutABackup) {

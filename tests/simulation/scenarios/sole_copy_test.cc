@@ -2,6 +2,7 @@
 // server.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/channel.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -142,6 +143,12 @@ TEST_P(SoleCopyTest, WaitsForAServerThatOnlyTheLeaderReaches) {
   ASSERT_TRUE(WaitForSuccess(6s));
   EXPECT_EQ(GetProgress(*right_).last, GetProgress(*left_).last);
   ASSERT_OK(ReadEachCopy());
+}
+
+TEST_P(SoleCopyTest, KnownBugWriteWaitsForAnUnusableSecondServer) {
+  CutSecondServerFromGateway();
+  const Status status = RunRequest({GetParam()}, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
 TEST_P(SoleCopyTest, ContinuesOnceTheLeaderLosesThatServer) {

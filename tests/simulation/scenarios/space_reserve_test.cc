@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
 #include "simulation/scenarios/problem_scenario.h"
@@ -188,6 +189,15 @@ class SpaceReserveScenarioWithServers : public SpaceReserveScenario {
 using SpaceReserveTest = SpaceReserveScenarioWithServers<4>;
 using TwoServerSpaceTest = SpaceReserveScenarioWithServers<2>;
 using MassFailureTest = SpaceReserveScenarioWithServers<12, 2>;
+
+using FewSlotsTest = SpaceReserveScenarioWithServers<8, 16>;
+
+TEST_F(FewSlotsTest, KnownBugLargeSlotsLowerTheUsableCapacity) {
+  const uint64_t initial_usable_bytes = GetClusterStatus().usable_bytes();
+  FillCompletely();
+  const uint64_t usable_bytes = GetClusterStatus().usable_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(usable_bytes, initial_usable_bytes), "usable_bytes");
+}
 
 TEST_F(SpaceReserveTest, ExpulsionAndReturnOfAServerRefuseNoWrite) {
   ASSERT_OK(FillTo(0.85));

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -121,6 +122,12 @@ TEST_P(StateProofTest, TrustNeedsEveryRestartedMemberAndCoversOneStart) {
   CyclePower({&GetMetadata(1), &GetStorage(0)});
   EXPECT_FALSE(ListDisks().ok());
   EXPECT_FALSE(Trust("'metadata-1'").ok());
+}
+
+TEST_P(StateProofTest, KnownBugCommandsWaitAlthoughAMajorityRuns) {
+  CyclePower({&GetMetadata(1), &GetStorage(0)});
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
 }
 
 TEST_P(StateProofTest, RunningOwnerIsAWitnessForItsDisk) {

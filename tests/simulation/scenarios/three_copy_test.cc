@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <array>
 #include <string>
@@ -135,6 +137,14 @@ TEST_F(ThreeCopyTest, OneFailureAddsNoReplicaAndEndsWithADelta) {
   EXPECT_FALSE(HasReached("repair.full_copy"));
   EXPECT_FALSE(HasReached("metadata.substitute"));
   ASSERT_OK(ReadEachReplica(3));
+}
+
+TEST_F(ThreeCopyTest, KnownBugRemovalWaitsForAnotherDeadServer) {
+  ASSERT_OK(TakeOffline(*homes_[0]));
+  ASSERT_OK(TakeOffline(*homes_[1]));
+  const std::string arguments = "name: '" + homes_[0]->GetName() + "'";
+  const StatusCode code = cluster_.CallAdmin("remove_server", arguments, 1min).status().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DEADLINE_EXCEEDED");
 }
 
 TEST_F(ThreeCopyTest, SubstituteSurvivesTheThirdHome) {
