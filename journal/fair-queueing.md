@@ -144,3 +144,25 @@ stalled for 130 to 171 ms, because a delta yields only above a mean latency of 3
 requests. With 8 ms and 6 it was 67 to 142 ms, and with 4 ms and 3 it was 70 to 112 ms, while the whole
 run took 41 to 42, 44 to 45 and 45 to 48 s. Neither meets the target, and both lengthen the time with one
 copy, so the thresholds are unchanged. Making a covered delta wait for an idle device was not tried.
+
+## Measurements before 0.3.0
+
+`bench/noisy-neighbor` runs a light disk (200 requests per second of 4 KiB, 60% reads) through NBD,
+first alone and then beside a heavy one: `4k` at depth 256 with 60% reads, or `1m` sequential writes
+at depth 8. These are three runs of `bench/noisy-neighbor --heavy 4k --heavy 1m --gateway same`, with 6
+servers on an idle 32-core AMD EPYC virtual machine. The real files share its one virtual disk. The
+rate-limited devices (`--dir /dev/shm --device-iops 2000`) are in memory, with 2,000 IOPS and 32 MiB/s.
+
+| devices | heavy disk | idle p99, ms | p99 over idle p99 | heavy disk alone, requests/s | it keeps |
+|---|---|---|---|---|---|
+| real files | `4k` | 1.2 to 1.7 | 1.46, 1.22, 1.30 | 104,000 to 119,000 | 10 to 12% |
+| real files | `1m` | 1.3 to 1.4 | 1.61, 1.38, 1.95 | 457 to 531 | 18 to 39% |
+| rate-limited | `4k` | 2.2 | 1.73, 1.53, 1.59 | 13,800 to 14,100 | 34% |
+| rate-limited | `1m` | 2.1 to 2.4 | 1.49, 1.49, 1.50 | 83 to 84 | 44 to 45% |
+
+The rate-limited rows were measured with a window target of 1.5 instead of 1.35.
+Without fair queueing the ratio is 18 to 27 (`4k`) and 20 to 49 (`1m`) on the rate-limited devices,
+measured on a loaded machine.
+
+A disk alone reaches 14,100 IOPS on the rate-limited devices with and without fair queueing. The
+accounting costs a server 0.04 µs per request with 8 disks on a device, and 0.14 to 0.18 µs with 3,000.

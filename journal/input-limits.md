@@ -82,3 +82,16 @@ two gateway threads, on 32 shared cores at a load average of 16 (0.3.0, `-O2`) a
 
 The unread replies still take 2 MiB for each connection, 1.9 GiB in all. Reading no request while a reply is unsent
 would save some, but could deadlock a client that sends its whole queue before it reads.
+
+## Coverage of the fuzzers before 0.3.0
+
+Lines reached after 10 to 35 core-minutes for each target, measured by `llvm-cov-16 report` in a build
+with `-DCMAKE_CXX_FLAGS="-fprofile-instr-generate -fcoverage-mapping"`:
+
+| targets | `client` | `storage` | `metadata` | `protocol` |
+|---|---|---|---|---|
+| `_peer` | 89% | 80% | 86% | 96% |
+| `_traffic` | 95% | 88% | 85% | 98% |
+| both | 96% | 88% | 90% | 99% |
+
+The cluster has one metadata server, so Paxos messages are left to `paxos`.

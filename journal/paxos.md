@@ -76,3 +76,13 @@ One at a time, against the scripted tests and seeds 1 to 2,000 (1 to 500 for the
 | Candidate recovers entries of an earlier configuration | none | no |
 
 The last survives because the barrier rule also voids those entries.
+
+## Failover times of 0.1.0
+
+| Failover, default options | Simulated time, worst of 200 |
+|---|---|
+| Silent leader, 3 members | 653 ms |
+| Leader process exited, 5 members | 95 ms, including detection |
+
+These come from `paxos_test --gtest_filter='ElectionTest.Replaces*' --gtest_output=json`, with a
+one-way delay of 0.1 to 0.2 ms and commits of 0.2 to 2 ms.

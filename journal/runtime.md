@@ -86,3 +86,23 @@ A client that reconnects replays its unanswered requests and goes on. If the old
 paused at a limit, its socket still holds requests, and the end of file is behind them. The server
 therefore asks the kernel (`POLLRDHUP`) about a disk's other connections whenever a new one selects
 that disk. Without that check, the test of this scenario reads the old data.
+
+## The NBD server of 0.3.0
+
+`nbd_memory_server` runs the NBD server on one thread over **in-memory** disks, without a cluster.
+The figures are from three runs of 0.3.0 on an otherwise idle 32-core AMD EPYC virtual machine.
+
+```
+build/nbd_memory_server /tmp/nbd.sock --size 128M &
+fio --ioengine=nbd --time_based --runtime=1 --refill_buffers --rw=randrw --rwmixread=60 --bs=4k \
+    --iodepth=32 --name=disk-0 --uri='nbd+unix:///disk-0?socket=/tmp/nbd.sock'   # one job per disk
+```
+
+| workload | result | server CPU per request | peak memory without the disks |
+|---|---|---|---|
+| 4 KiB read, depth 1, fio on the server's core | mean 21 to 22 µs | 11 µs | 6 MiB |
+| 4 KiB read, depth 1, unpinned | mean 92 to 97 µs | 36 to 40 µs | 6 MiB |
+| 4 KiB write, depth 1, unpinned | mean 82 to 90 µs | 36 to 37 µs | 6 MiB |
+| 4 KiB 60/40, 8 disks at depth 32 | 255,000 to 269,000 IOPS | 3.7 to 3.9 µs | 12 MiB |
+| 1 MiB 50/50, 8 disks at depth 32 | 2,370 to 2,980 MiB/s | 0.34 to 0.42 ms | 35 to 37 MiB |
+| 32 MiB 50/50, 8 disks at depth 2 | 41 to 44 IOPS | 21 to 23 ms | 61 to 62 MiB |

@@ -91,7 +91,7 @@ and through NBD from 528 to 723 MiB/s of writes and from 854 to 1,382 of reads. 
 
 ## vhost-user-blk (0.4.0)
 
-[The page](../docs/vhost-user.md) has the methods.
+[vhost-user-blk](vhost-user.md#measurements-of-040) has the methods.
 
 | | 0.3.0, NBD | 0.4.0, NBD | vhost-user | over 0.3.0 |
 |---|---|---|---|---|
@@ -252,7 +252,14 @@ At 1,000 servers the leader uses 0.28 to 0.42 core in steady state, against 0.23
 
 ## Snapshots (0.1.0)
 
-[The page](../docs/snapshots.md) has the methods.
+Six runs of `bench/snapshots --disk-mib 128 --seconds 1` on an otherwise idle 32-core AMD EPYC
+virtual machine, with 4 storage servers on prewritten files of one ext4 disk. The load is random
+4 KiB requests to 128 MiB through NBD, and every read is verified. Command times include the start
+of the `petal` process.
+The IOPS comparison alternates three times per run, at depth 32 for 1 s. One percent of the blocks
+is rewritten between snapshots, and the disk without snapshots gets the same writes. Single samples
+are noisy: without snapshots, reads ranged from 38,000 to 63,000 IOPS. Deletion has not been timed
+on large amounts of data.
 
 | measure | medians of the runs | worst sample | target |
 |---|---|---|---|
@@ -270,4 +277,18 @@ At 1,000 servers the leader uses 0.28 to 0.42 core in steady state, against 0.23
 ## Rolling restarts (before 0.3.0)
 
 The target was a stall of 50 ms. It was **missed** on nearly saturated devices, with
-[167 to 228 ms](../docs/fairness.md#restarting-servers) at a server's return.
+167 to 228 ms at a server's return.
+
+`bench/rolling-restart` stops every storage and metadata server in turn for a second, under an
+open-loop load. It prints the longest stall before each stop (`control`), during it, and during the
+return. These are the longest of all nine servers in ms, in three runs. Every bypass then stopped writes.
+
+| devices | `--rate` | control | stop | return |
+|---|---|---|---|---|
+| real files | 20,000 | 4, 6, 5 | 8, 12, 13 | 16, 15, 18 |
+| rate-limited, on 8 cores | 7,000 | 14, 13, 13 | 18, 22, 19 | 37, 34, 30 |
+| rate-limited, on 8 cores | 10,000 | 26, 29, 32 | 32, 43, 58 | 228, 171, 167 |
+
+A return stalls requests for much longer when the devices are nearly saturated: the last rate is 86% of what five
+servers can carry. The returning server's catch-up does not wait for an idle device, so requests
+queue behind it. Restart servers outside peak load.

@@ -111,3 +111,15 @@ A signature costs 0.74 to 0.81 µs, or 0.3 s of the leader's time for 400,000 vi
 A storage server verifies only views ahead of its own updates: 8,527 in 300 simulator seeds, all
 authentic. Dropping forwarded views would have been simpler, but a failover would then stall if the
 leader died between telling the gateway and telling a server. Each revocation replaces the key.
+
+## The cost before 0.3.0
+
+`build/tls_cost` measures both ends of a connection together. These are three runs on an AMD EPYC VM with VAES, from
+before 0.3.0.
+
+| | added by TLS |
+|---|---|
+| 4 KiB request and its reply, 32 in flight | 0.6 to 0.8 µs of CPU time |
+| the same, one in flight | 1.1 to 2.8 µs |
+| new connection | 1.2 to 1.3 ms |
+| idle connection | 5.6 kB |

@@ -63,3 +63,24 @@ emulator misses processor writes if the memory's size is a multiple of 256 KiB (
 
 That comparison then passed with our logging removed. Each `dd` faulted its buffer in, so the processor had
 dirtied every page that the gateway wrote. The guest now keeps one buffer that only the device writes.
+
+## Measurements of 0.4.0
+
+`bench/vm-cost --seconds 3` ran 0.4.0 on an otherwise idle 32-core AMD EPYC virtual machine, with 6 servers on prewritten
+ext4 files. Each figure is the median and range of three alternating runs, with 4 KiB requests.
+
+| measure | NBD | vhost-user |
+|---|---|---|
+| read p50 at depth 1 (µs) | 235 (216-265) | 198 (170-305) |
+| write p50 at depth 1 (µs) | 537 (468-538) | 555 (432-583) |
+| 60/40 IOPS, 8 disks at depth 32 (thousands) | 121 (113-131) | 115 (109-130) |
+| CPU per request in that run, gateway and servers (µs) | 46 (45-49) | 49 (42-51) |
+| CPU per guest request in QEMU (µs) | 90 (76-92) | 28 (25-34) |
+| the same in the gateway (µs) | 92 (79-94) | 79 (70-89) |
+| the same in both (µs) | 183 (155-184) | 107 (95-124) |
+
+The first four rows come from `petal bench`, so their NBD figures omit QEMU, and all their ranges overlap:
+vhost-user-blk saves CPU time in QEMU, and has shown no lower latency. In the
+last three, fio runs at depth 32 in an emulated guest, without verification, and the emulated processor's thread is
+not counted. That guest reaches only 4,800 to 6,800 IOPS, at which a request costs the gateway five times as much as
+at its peak. QEMU still relays interrupts there, which KVM does without it.
