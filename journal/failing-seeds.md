@@ -9,6 +9,8 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 511086 | `4e21675e` | `disk create` is refused | The test was wrong. Clones had filled both 8 MiB drives to 89%, over the limit of 85% for a new disk. | test replaced |
 | 512982 | `26177bb5` | `server drain` is refused | The test was wrong. The leader had drained the only device of one of three servers, because it had damaged many blocks. | test replaced |
 | 512076 | `26177bb5` | a shared disk's write is aborted | It was [sent during `metadata recover`](bugs/recovery-aborts-shared-write.md). | known issue |
+| 514799 | `88bdc675` | a write waits forever | A former owner sent [a fill after the flatten had ended](bugs/fill-outlives-flatten.md). It could also return wrong data. | fixed |
+| 515399 | `88bdc675` | `disk create` is refused | As 511086. | test replaced |
 
 ## The replaced tests
 

@@ -34,6 +34,9 @@ struct Fill {
   Status BuildPayload(ByteSpan reply);
 
   SegmentBlocks part;
+  // It is issued only in this tenure. Another owner may have unlinked the parent and trimmed
+  // blocks.
+  uint64_t tenure = 0;
   // An error fails the fill only if a block needs the data.
   StatusOr<std::vector<uint8_t>> parent_data;
   // Of the kFill; empty if none is needed.

@@ -45,6 +45,7 @@ class RequestPipeline {
   void WithdrawWrites(uint32_t segment) { stages_.replication.WithdrawWrites(segment); }
   // Another gateway may have written, so no issued write is sent again before its outcome is known.
   void EndTenure() { stages_.replication.EndTenure(); }
+  uint64_t GetTenure() const { return stages_.replication.GetTenure(); }
   // Continues the writes that EndTenure has suspended, once a view of `segment` shows their
   // outcome.
   void ResolveWrites(uint32_t segment) { stages_.replication.ResolveWrites(segment); }

@@ -327,6 +327,34 @@ TEST_F(CloneTest, FlattenContinuesAtItsPositionAfterACancellationAndACrash) {
   ASSERT_OK(ReadExports());
 }
 
+// The parameter is whether the clone's servers miss the unlink, and would still accept a fill.
+class FormerOwnerFillTest : public CloneTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(FormerOwnerFillTest, FillIsDroppedAfterAnotherOwnerHasFinishedTheFlatten) {
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0' shared: true"));
+  // The fills have the parent's data, and wait for the clone's records.
+  for (StorageNode* node : homes_) network_.SetLinkLatency("gateway-1", node->GetName(), 10ms);
+  StartFlatten();
+  ASSERT_OK(cluster_.WaitForMark("client.fill_prepared"));
+  GetGateway(1).Pause();
+  network_.ResetConnections("gateway-1");
+  network_.Heal();
+  if (GetParam()) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "clone", kReadFirstBlock));
+    for (StorageNode* node : homes_) cluster_.PartitionFromMetadata(*node);
+  }
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "clone", kReadFirstBlock));
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "clone", {RequestKind::kWriteZeroes, 0, kDiskSize}));
+  GetGateway(1).Start();
+  ASSERT_OK(ReadExports());
+  ASSERT_OK(Send(kWriteFirstBlock));
+  EXPECT_TRUE(HasReached("client.fill_of_earlier_tenure"));
+}
+
+INSTANTIATE_TEST_SUITE_P(ServersMissUnlink, FormerOwnerFillTest, ::testing::Bool());
+
 TEST_F(CloneTest, DamagedCopyOfTheParentIsNotCopiedIntoTheClone) {
   CorruptBlock(*left_, 1, 0);
   CorruptBlock(*right_, 1, kBlockSize);

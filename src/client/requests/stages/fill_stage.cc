@@ -7,10 +7,20 @@
 #include "protocol/block_masks.h"
 
 namespace petal {
+namespace {
+
+Status MakeOwnerChangeError() { return absl::AbortedError("the disk changed its owner"); }
+
+}  // namespace
 
 void FillStage::PrepareFill(Request& request) {
+  MarkCovered("client.fill_prepared");
   const auto on_done = [this, &request](const Status& status, ByteSpan reply) {
     request.status = status.ok() ? request.fill->BuildPayload(reply) : status;
+    if (request.fill->tenure != stages_.replication.GetTenure()) {
+      MarkCovered("client.fill_of_earlier_tenure");
+      request.status = MakeOwnerChangeError();
+    }
     if (request.status.ok() && !request.fill->payload.empty())
       return stages_.replication.IssueWrite(request);
     stages_.space.ReleaseClaims(request);
@@ -35,8 +45,7 @@ void FillStage::IssueFill(Request& request) {
 // A fill changes no content, so it needs no definite outcome. The Flattener repeats it.
 void FillStage::FinishFill(Request& request) {
   stages_.space.ReleaseClaims(request);
-  if (request.tenure != stages_.replication.GetTenure())
-    request.status = absl::AbortedError("the disk changed its owner");
+  if (request.tenure != stages_.replication.GetTenure()) request.status = MakeOwnerChangeError();
   stages_.cut.FinishInLayerOrder(request);
 }
 
