@@ -16,6 +16,8 @@ using testing::HasSubstr;
 
 class AuthorizationTest : public Scenario {
  protected:
+  using Scenario::Scenario;
+
   static constexpr uint64_t kSerial = 1000;
   static constexpr uint64_t kSegmentBlockCount = kDiskSize / kBlockSize / 4;
 
@@ -392,6 +394,27 @@ TEST_F(MissedRevocationTest, NodesLeaveTheRevokedServerOnceAnotherMemberAnswers)
 TEST_F(MissedRevocationTest, KnownBugNodeThatReachesOnlyTheRevokedServerFollowsIt) {
   StartAbsentNodesWithoutOtherMembers();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(registration_count_, 0), "registration_count_");
+}
+
+class LastServerAuthorizationTest : public AuthorizationTest {
+ protected:
+  LastServerAuthorizationTest() : AuthorizationTest({.storage_count = 2}) {}
+};
+
+TEST_F(LastServerAuthorizationTest, KnownBugFalseAnnouncementHoldsWrites) {
+  GetStorage(1).Kill();
+  ASSERT_OK(WriteDisk());
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  simulation_.RunFor(20s);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 100ms));
+  pb::Request request;
+  request.mutable_watch_server()->set_server("storage-9");
+  request.mutable_watch_server()->set_address("storage-9:7000");
+  const auto channel = ConnectAsGateway("peer", pb::ROLE_STORAGE, GetStorage(0).GetAddress());
+  channel->Call(request, 1s, [](const CallResult&) {});
+  simulation_.RunFor(500ms);
+  const Status status = cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
 }  // namespace
