@@ -87,7 +87,7 @@ def format_node_config(node: Node, options: argparse.Namespace) -> str:
 
 def prepare_cluster(options: argparse.Namespace) -> None:
     """Creates the cluster directory, which must then be copied to every host."""
-    nodes = parse_hosts(options.hosts_file.read_text(), options.base_port)
+    nodes = parse_hosts(options.hosts_file.read_text(encoding="utf-8-sig"), options.base_port)
     if ({node.host for node in nodes if node.group == "load"}
             != {node.host for node in nodes if node.group == "gateway"}):
         raise BenchmarkError("the groups load and gateway must have the same hosts")
