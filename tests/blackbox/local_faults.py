@@ -33,6 +33,7 @@ class FaultInjector:
         self.name = ""
 
     def run_fault(self, name: str) -> None:
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
         self.name = name
         method: Callable[[], None] = getattr(self, f"inject_{name}")
         method()

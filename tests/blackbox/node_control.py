@@ -102,6 +102,11 @@ class NodeControl:
                 self.recorder.run_petal("metadata", "recover", "--node-config",
                                         self.cluster.directory / member / "node.toml", *options)
 
+    def limit_index_memory(self, server: str, size: str) -> None:
+        """Takes effect at the next start of `server`."""
+        path = self.cluster.directory / server / "node.toml"
+        path.write_text(f'index_memory = "{size}"\n{path.read_text()}')
+
     def get_data_directory(self, node: str) -> Path:
         return self.cluster.directory / node / "data"
 

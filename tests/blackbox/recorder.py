@@ -85,6 +85,8 @@ class Recorder:
         # It is held for as long as a temporary clone exists.
         self.clone_lock = threading.Lock()
         self.min_clone_copy_count = 2
+        # While nodes of 0.5.0 run, there are no clones, group snapshots or third copies.
+        self.is_upgrading = False
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
 
@@ -149,8 +151,9 @@ class Recorder:
         self.log_event(Event("cluster", time.monotonic(), time.monotonic(), nodes=metadata_servers))
         for index in range(disk_count):
             disk = f"check-{self.seed}-{index}"
-            self.copy_counts[disk] = copy_counts[(self.seed + index) % len(copy_counts)]
-            if index % 4 < 2:
+            self.copy_counts[disk] = (2 if self.is_upgrading else
+                                      copy_counts[(self.seed + index) % len(copy_counts)])
+            if index % 4 < 2 or self.is_upgrading:
                 self.create_disk(disk, self.copy_counts[disk])
             else:
                 # It has the same copy count.
@@ -293,7 +296,7 @@ class Recorder:
         self.run_repeatable_command("disk", "detach", f"{disk}@{name}", "--gateway", gateway)
 
     def rotate_snapshots(self, index: int) -> None:
-        group_size = 2 if index % 3 == 0 else 1
+        group_size = 2 if index % 3 == 0 and not self.is_upgrading else 1
         self.create_snapshot(*self.disks[index % len(self.disks):][:group_size])
         while len(self.live_snapshots) > LIVE_SNAPSHOT_LIMIT:
             # Not always the oldest, so that layers in the middle are deleted too.

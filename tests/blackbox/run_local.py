@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import itertools
 import random
+import signal
 import sys
 import time
 from functools import partial
@@ -18,7 +19,8 @@ from check_record import STALL_LIMIT_SECONDS, check_record, format_report
 from clone_cycler import cycle_clones
 from disk_resizer import resize_until_stopped
 from guest_recorder import GuestRecorder
-from joint_copy_faults import JOINT_COPY_FAULT_NAMES, JointCopyInjector
+from handover_faults import HANDOVER_FAULT_NAMES, HandoverInjector
+from joint_copy_faults import JOINT_COPY_FAULT_NAMES
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
 from namespace_cluster import NamespaceCluster, enter_private_network
@@ -26,10 +28,12 @@ from node_control import NodeControl, local_cluster
 from partition_faults import PARTITION_FAULT_NAMES, PartitionInjector
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
+from rolling_upgrade import MixedCluster, upgrade_nodes
 from three_copy_faults import THREE_COPY_FAULT_NAMES
 
 SNAPSHOT_INTERVAL_SECONDS = 1.0
 DEFAULT_FAULT_NAMES = FAULT_NAMES + THREE_COPY_FAULT_NAMES
+OPTIONAL_FAULT_NAMES = JOINT_COPY_FAULT_NAMES + HANDOVER_FAULT_NAMES
 
 
 def inject_faults(injector: FaultInjector, arguments: argparse.Namespace) -> None:
@@ -40,7 +44,6 @@ def inject_faults(injector: FaultInjector, arguments: argparse.Namespace) -> Non
     for name in itertools.chain.from_iterable(rounds):
         if time.monotonic() > deadline:
             return
-        print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
         injector.run_fault(name)
 
 
@@ -65,17 +68,27 @@ def read_back_copies(nodes: NodeControl) -> None:
 def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
+    recorder.is_upgrading = isinstance(cluster, MixedCluster)
+    if arguments.index_memory and not recorder.is_upgrading:
+        for server in nodes.storage_servers:
+            nodes.limit_index_memory(server, arguments.index_memory)
+            cluster.stop_node(server, signal.SIGTERM)
+            cluster.manage("start-node", server)
+            nodes.wait_until_healthy()
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers, arguments.copies)
-    injector_class = PartitionInjector if arguments.partitions else JointCopyInjector
+    injector_class = PartitionInjector if arguments.partitions else HandoverInjector
+    injector = injector_class(nodes, arguments.seed, arguments.stall_limit)
     with run_in_background(MapSampler(recorder).sample_until_stopped):
         with contextlib.ExitStack() as stack:
             stack.enter_context(run_in_background(partial(resize_until_stopped, recorder)))
             stack.enter_context(run_in_background(
                 lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)))
+            if isinstance(cluster, MixedCluster):
+                upgrade_nodes(cluster, injector, arguments.index_memory)
             # Each of its clones would have to boot a guest.
             if not arguments.vhost_user:
                 stack.enter_context(run_in_background(partial(cycle_clones, recorder)))
-            inject_faults(injector_class(nodes, arguments.seed, arguments.stall_limit), arguments)
+            inject_faults(injector, arguments)
         recorder.stop_clients()
         read_back_copies(nodes)
 
@@ -95,7 +108,8 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
     violations = []
     with local_cluster.reserve_ports() as base_port:
         cluster_class = NamespaceCluster if arguments.partitions else local_cluster.LocalCluster
-        cluster = cluster_class(output / "cluster", base_port)
+        cluster = (MixedCluster(output / "cluster", base_port, arguments.upgrade_from.resolve())
+                   if arguments.upgrade_from else cluster_class(output / "cluster", base_port))
         recorder = (GuestRecorder if arguments.vhost_user else Recorder)(
             [str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
             output / "record", arguments.seed, arguments.rate)
@@ -131,10 +145,9 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
                         help="the copy counts that the disks take in turn")
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
     parser.add_argument("--faults", nargs="+", metavar="FAULT",
-                        choices=DEFAULT_FAULT_NAMES + JOINT_COPY_FAULT_NAMES
-                        + PARTITION_FAULT_NAMES,
+                        choices=DEFAULT_FAULT_NAMES + OPTIONAL_FAULT_NAMES + PARTITION_FAULT_NAMES,
                         help=f"default: all of {', '.join(DEFAULT_FAULT_NAMES)}; only if named: "
-                        + ", ".join(JOINT_COPY_FAULT_NAMES))
+                        + ", ".join(OPTIONAL_FAULT_NAMES))
     parser.add_argument("--partitions", action="store_true",
                         help="run each node in a network namespace, with these faults instead: "
                         + ", ".join(PARTITION_FAULT_NAMES))
@@ -143,10 +156,16 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
                         help="with more than the default, expel_running_server expels nothing")
     parser.add_argument("--device-iops", type=int,
                         help="limit each device, so that it declines reads and merges take longer")
+    parser.add_argument("--index-memory", default="", metavar="SIZE",
+                        help="set index_memory on the initial storage servers, such as 256K")
+    parser.add_argument("--upgrade-from", type=Path, metavar="BINARY",
+                        help="start with this binary of 0.5.0, and first upgrade node by node")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
     parser.add_argument("--vhost-user", action="store_true",
                         help="send each disk's load through a Linux guest and vhost-user-blk")
     arguments = parser.parse_args(command_line)
+    if arguments.upgrade_from and (arguments.partitions or arguments.vhost_user):
+        parser.error("--upgrade-from supports neither --partitions nor --vhost-user")
     supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else DEFAULT_FAULT_NAMES
     if arguments.partitions:
         if arguments.vhost_user:
@@ -154,7 +173,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
         supported_faults = PARTITION_FAULT_NAMES
     arguments.faults = arguments.faults or supported_faults
     if not arguments.partitions and not arguments.vhost_user:
-        supported_faults = DEFAULT_FAULT_NAMES + JOINT_COPY_FAULT_NAMES
+        supported_faults = DEFAULT_FAULT_NAMES + OPTIONAL_FAULT_NAMES
     if unsupported_faults := sorted(set(arguments.faults) - set(supported_faults)):
         parser.error("this combination of --partitions and --vhost-user does not support "
                      + ", ".join(unsupported_faults))
