@@ -141,9 +141,16 @@ def check_images(cloud):
     new_data = write_random_data(cloud, second)
     _, response = second.upload_to_image(False, "copy", "bare", "qcow2", "private", False)
     wait_for_status(second)
+    old_clone = cloud.create_volume(2, source_volid=first.id)
     cloud.cinder.volumes.reimage(first, response["os-volume_upload_image"]["image_id"])
     verify_volume(cloud, wait_for_status(first), new_data, 2)
     verify_volume(cloud, third, data)
+
+    # Both the old and the new disk of the reimaged volume have a clone.
+    new_clone = cloud.create_volume(2, source_volid=first.id)
+    delete_resources(first)
+    verify_volume(cloud, old_clone, data, 2)
+    verify_volume(cloud, new_clone, new_data, 2)
 
 
 def test_volume_operations(cloud):

@@ -64,6 +64,9 @@ class Disks:
                 self._petal.run("disk", "flatten", name, "--cancel")
             for snapshot in list_visible_snapshots(disk):
                 self.delete_snapshot(name, snapshot)
+            # A reimaged volume's earlier disk can still have the hidden name.
+            self._petal.run("disk", "rename", HIDDEN_PREFIX + name,
+                            HIDDEN_PREFIX + uuid.uuid4().hex, ignored_codes=["not_found"])
             if self._delete_or_hide("disk", name, HIDDEN_PREFIX + name):
                 return self._purge_disk(self._find_parent(disk))
             disk = self.find_disk(name)
