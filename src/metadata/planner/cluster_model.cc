@@ -105,6 +105,12 @@ void ClusterModel::SetMaxFill(double max_fill) {
   if (std::exchange(max_fill_, max_fill) != max_fill) SummarizeServers();
 }
 
+void ClusterModel::LimitPlannedBytesToReports() {
+  for (Store& store : stores)
+    store.planned_bytes = std::min(store.planned_bytes, store.reported_bytes);
+  SummarizeServers();
+}
+
 ServerIndex ClusterModel::GetVertex(ServerIndex server) const {
   return server != kNoServer && servers[server].capacity > 0 ? server : kNoServer;
 }

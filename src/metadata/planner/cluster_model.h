@@ -164,6 +164,8 @@ class ClusterModel {
 
   // Replaces kMaxFill as the limit of kRequired and kLastResort.
   void SetMaxFill(double max_fill);
+  // Makes the free bytes depend only on the reports, and on the moves of this plan.
+  void LimitPlannedBytesToReports();
   void AddRepairLoad(StoreIndex store, double load);
   // Moves slots[i] to targets[i]. A move between servers also needs SetServer.
   void MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets);

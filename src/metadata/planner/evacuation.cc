@@ -27,8 +27,9 @@ struct Pass {
   // A draining device still holds its copies, so its slots can wait for more space.
   bool skips_up_devices = false;
 };
+constexpr Pass kLostSlotPass = {kRequired, kMaxEvacuationFill, true};
 constexpr std::array<Pass, 3> kPasses = {
-    {{kRequired, kMaxFill}, {kRequired, kMaxEvacuationFill, true}, {kLastResort, kMaxFill}}};
+    {{kRequired, kMaxFill}, kLostSlotPass, {kLastResort, kMaxFill}}};
 
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
@@ -219,6 +220,23 @@ void Evacuate(ClusterModel& model) {
   }
 }
 
+// The planned bytes assume that a disk's segments have one size. If they differ, one device can be
+// too full by its plan and another by its report. Without copies in progress the reports are exact.
+void EvacuateByReportedBytes(ClusterModel& model) {
+  model.SetMaxFill(kLostSlotPass.max_fill);
+  model.LimitPlannedBytesToReports();
+  int bisection_count = 0;
+  for (const Server& server : model.servers) {
+    for (const Position position : server.positions) {
+      if (!HasLostSlot(model, position)) continue;
+      EvacuatePosition(model, position, kLostSlotPass, bisection_count);
+      // A move changes the list.
+      if (model.GetMoveCount() != 0) return;
+    }
+  }
+  EvacuateByExchange(model);
+}
+
 }  // namespace
 }  // namespace planner
 
@@ -230,6 +248,8 @@ PlacementChange PlanEvacuation(const PlacementInput& input) {
   }
   auto model = planner::ClusterModel::BuildForMoves(input);
   planner::Evacuate(model);
+  if (model.GetMoveCount() == 0 && input.active_copy_counts.empty())
+    planner::EvacuateByReportedBytes(model);
   return model.BuildChange();
 }
 

@@ -335,6 +335,27 @@ TEST(PlanEvacuationTest, DoesNotCountTheBytesOfSpares) {
   EXPECT_EQ(MeasurePlacement(cluster.input).leaving_slot_count, 0);
 }
 
+TEST(PlanEvacuationTest, UsesTheReportedSpaceOfUnevenSegmentsOnceNoCopyIsActive) {
+  PlannerCluster cluster({.server_count = 5});
+  // A mean slot takes 11% of a device, so the plan allows eight on each.
+  cluster.SetDiskBytes(cluster.CreateDisk(0), kTiB / 100 * 11 * 16);
+  const StoreId failed = cluster.ListDevices(1).front();
+  cluster.input.stores.at(failed).is_up = false;
+  cluster.input.stores.at(failed).is_leaving = true;
+  PlacementStore& uneven = cluster.input.stores.at(cluster.ListDevices(2).front());
+  uneven.used_bytes = kTiB / 100 * 90;
+  while (!cluster.Evacuate().IsEmpty()) {
+    cluster.FinishCopies();
+    uneven.used_bytes = kTiB / 100 * 90;
+  }
+  ASSERT_NE(MeasurePlacement(cluster.input).leaving_slot_count, 0);
+  for (auto& [id, store] : cluster.input.stores) store.used_bytes = kTiB / 100 * 85;
+  uneven.used_bytes = kTiB / 100 * 90;
+  EXPECT_FALSE(PlanEvacuation(cluster.input).IsEmpty());
+  cluster.input.active_copy_counts[cluster.ListDevices(3).front()] = 1;
+  EXPECT_TRUE(PlanEvacuation(cluster.input).IsEmpty());
+}
+
 TEST(PlanEvacuationTest, PrefersServersThatAreUp) {
   PlannerCluster cluster({.server_count = 6});
   cluster.CreateDisks(8, kGiB);
