@@ -12,6 +12,7 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 514799 | `88bdc675` | a write waits forever | A former owner sent [a fill after the flatten had ended](bugs/fill-outlives-flatten.md). It could also return wrong data. | fixed |
 | 515399 | `88bdc675` | `disk create` is refused | As 511086. | test replaced |
 | 518316 | `88bdc675` | re-mirroring never ends | Segments had one or two stripes, and the planner counts the larger of a device's report and its slots' mean sizes. One device was too full by each measure, although a slot fitted. It now tries the reports alone, last. | fixed |
+| 522243 | `bba8056d` | a write gets `ENOSPC` after zeroing | The other disks filled the cluster. The episode missed that, because `disk list` showed 0 used bytes for a disk between a move and the next report. It now keeps the last estimate. | fixed |
 
 ## The replaced tests
 

@@ -83,8 +83,11 @@ absl::flat_hash_map<DiskId, double> StoreReports::EstimateReplicaBytes() const {
     }
   }
   absl::flat_hash_map<DiskId, double> means;
-  for (const auto& [disk, total] : totals) {
-    means[disk] = static_cast<double>(total.used_bytes) / std::max(1U, total.replica_count);
+  for (const auto& [id, disk] : context_.state.disks) {
+    const DiskUsage& total = totals[id];
+    means[id] = total.replica_count == 0
+                    ? context_.space.EstimateReplicaBytes(id)
+                    : static_cast<double>(total.used_bytes) / total.replica_count;
   }
   return means;
 }

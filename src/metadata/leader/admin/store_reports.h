@@ -20,7 +20,8 @@ class StoreReports {
   // Call it before the monitor records the heartbeat. Adds an event for each new mismatch.
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
 
-  // Returns the mean bytes of a current replica of each disk that has been reported.
+  // Returns the mean bytes of a current replica of each disk. The last estimate stands while
+  // no store that is up reports one, as directly after a move or a failover.
   absl::flat_hash_map<DiskId, double> EstimateReplicaBytes() const;
   // The data that the store's replicas hold before they are current.
   uint64_t GetSyncingBytes(StoreId store) const;
