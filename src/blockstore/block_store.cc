@@ -402,7 +402,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         entry = {IndexEntry::kWhiteoutLocation};
       } else if (record.kind == RecordKind::kLost) {
         log_.UpgradeFormat(kMaxFormatVersion);
-        entry = {IndexEntry::kLostLocation};
+        entry = {IndexEntry::kLostLocation, record.checksum};
       }
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }

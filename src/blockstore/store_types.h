@@ -39,7 +39,10 @@ struct BlockRecord {
   Layer layer = 0;
   RecordKind kind = RecordKind::kData;
   // For kData and kDamaged. It depends on the segment, the block and the data, not on the store.
+  // For kLost, a bound of the version at which the content last changed: see version_bound.h.
   uint32_t checksum = 0;
+
+  friend bool operator==(const BlockRecord&, const BlockRecord&) = default;
 };
 
 // Records ascending by (block, layer), and kBlockSize bytes for each kData record in that order.

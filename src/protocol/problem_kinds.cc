@@ -43,7 +43,8 @@ constexpr ProblemDefinition kDefinitions[] = {
      /*has_own_events=*/false, /*degrades_health=*/true},
     {kBlocksUnavailable, "blocks_unavailable", kCritical, kLeader,
      "Disk {disk} has no reachable intact copy of {detail}, and reads wait",
-     "Start the servers that are down. If they are lost, run `petal disk recover {disk} "
+     "Start the servers that are down. If they are lost, or none is down, run `petal disk recover "
+     "{disk} "
      "--accept-data-loss`.",
      /*has_own_events=*/false,
      /*degrades_health=*/true},

@@ -102,9 +102,11 @@ void BlockIndex::PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed)
   });
 }
 
-void BlockIndex::PutLostRecords(BlockRange blocks, Layer layer) {
-  UpdatePages(blocks, true, [layer](IndexPage& page, const BlockMask& mask) {
-    mask.ForEach([&](uint32_t offset) { page.Put(offset, layer, {IndexEntry::kLostLocation}); });
+void BlockIndex::PutLostRecords(BlockRange blocks, Layer layer, uint32_t version_bound) {
+  UpdatePages(blocks, true, [&](IndexPage& page, const BlockMask& mask) {
+    mask.ForEach([&](uint32_t offset) {
+      page.Put(offset, layer, {IndexEntry::kLostLocation, version_bound});
+    });
   });
 }
 

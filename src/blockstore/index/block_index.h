@@ -71,7 +71,7 @@ class BlockIndex {
   void PutEntries(uint64_t first_block, Layer layer, ByteSpan entries);
   void PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed);
   // Adds a kLost record for each of `blocks`, which have no data in `layer`.
-  void PutLostRecords(BlockRange blocks, Layer layer);
+  void PutLostRecords(BlockRange blocks, Layer layer, uint32_t version_bound);
   // Replaces one record and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint64_t block, Layer layer, IndexEntry entry);
   // Stores `records` in order, and erases the records that they hide. Adjacent ones of the same

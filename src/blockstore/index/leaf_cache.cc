@@ -63,7 +63,7 @@ bool LeafCache::InsertLostLeaf(SegmentId segment, const LeafEntry& entry,
   BlockIndex index;
   for (Layer layer = 0; layer <= summary.highest_layer;
        layer = GetLayerGroup(live_layers, layer).end) {
-    index.PutLostRecords(blocks, layer);
+    index.PutLostRecords(blocks, layer, entry.leaf->header.version_bound);
   }
   if (!ApplyDelta(entry, entry.blocks, index)) return false;
   InsertLeaf(segment, entry, std::move(index));

@@ -22,6 +22,22 @@ void ForEachRange(const BlockMask& mask, Function function) {
   }
 }
 
+// Returns the end of the first kLost records in [begin, end) that have one version bound.
+uint32_t FindLostRunEnd(const PageLayer& layer, uint32_t begin, uint32_t end) {
+  const uint32_t first_index = layer.GetEntryIndex(begin);
+  uint32_t count = 1;
+  while (begin + count < end &&
+         layer.entries[first_index + count].checksum == layer.entries[first_index].checksum)
+    ++count;
+  return begin + count;
+}
+
+bool IsOneLostRun(const PageLayer& layer) {
+  return layer.data_block_count == 0 &&
+         layer.SelectRecords(RecordKind::kLost).GetCount() == kPageBlockCount &&
+         FindLostRunEnd(layer, 0, kPageBlockCount) == kPageBlockCount;
+}
+
 // A copy continues from the same state, once the output has its former size again.
 class PatchEncoder {
  public:
@@ -39,9 +55,8 @@ class PatchEncoder {
         AddRun(blocks, layer.layer, kTombstoneFlag);
         continue;
       }
-      if (layer.data_block_count == 0 &&
-          layer.SelectRecords(RecordKind::kLost).GetCount() == kPageBlockCount) {
-        AddRun(blocks, layer.layer, kLostFlag);
+      if (IsOneLostRun(layer)) {
+        AddLostRun(blocks, layer.layer, layer.entries[0].checksum);
         continue;
       }
       for (uint64_t start = GetPageStart(blocks.begin); start < blocks.end;
@@ -57,7 +72,12 @@ class PatchEncoder {
     if (layer.entries.GetSize() != layer.data_block_count) {
       const BlockMask lost = layer.SelectRecords(RecordKind::kLost) & mask;
       ForEachRange(lost, [&](uint32_t begin, uint32_t end) {
-        AddRun({page_start + begin, page_start + end}, layer.layer, kLostFlag);
+        while (begin < end) {
+          const uint32_t run_end = FindLostRunEnd(layer, begin, end);
+          AddLostRun({page_start + begin, page_start + run_end}, layer.layer,
+                     layer.entries[layer.GetEntryIndex(begin)].checksum);
+          begin = run_end;
+        }
       });
       stored = stored - lost;
     }
@@ -74,6 +94,11 @@ class PatchEncoder {
     ForEachRange(layer.tombstones & mask, [&](uint32_t begin, uint32_t end) {
       AddRun({page_start + begin, page_start + end}, layer.layer, kTombstoneFlag);
     });
+  }
+
+  void AddLostRun(BlockRange blocks, Layer layer, uint32_t version_bound) {
+    AddRun(blocks, layer, kLostFlag);
+    AppendVarint(*output_, version_bound);
   }
 
   void AddRun(BlockRange blocks, Layer layer, uint64_t flags) {
@@ -95,7 +120,8 @@ struct PatchRun {
   BlockRange blocks;
   Layer layer = 0;
   bool is_lost = false;
-  ByteSpan entries;  // Empty for tombstones and kLost records.
+  uint32_t version_bound = 0;  // Of kLost records.
+  ByteSpan entries;            // Empty for tombstones and kLost records.
 
   // Returns false at the end of the patch.
   bool ReadNext(ByteReader& reader) {
@@ -105,6 +131,7 @@ struct PatchRun {
     blocks.end = blocks.begin + (header >> kRunFlagCount);
     if ((header & kNewLayerFlag) != 0) layer = reader.ReadVarint();
     is_lost = (header & kLostFlag) != 0;
+    if (is_lost) version_bound = static_cast<uint32_t>(reader.ReadVarint());
     entries = reader.ReadBytes(
         (header & (kTombstoneFlag | kLostFlag)) != 0 ? 0 : blocks.GetCount() * sizeof(IndexEntry));
     return true;
@@ -172,7 +199,7 @@ bool ApplyPatch(ByteReader& reader, BlockRange bounds, BlockRange needed, BlockI
     if (!reader.IsValid() || !ContainsRange(blocks, run.blocks)) return false;
     if (!AreOverlapping(run.blocks, needed)) continue;
     if (run.is_lost) {
-      index.PutLostRecords(IntersectRanges(run.blocks, needed), run.layer);
+      index.PutLostRecords(IntersectRanges(run.blocks, needed), run.layer, run.version_bound);
     } else if (run.entries.empty()) {
       index.PutTombstones(IntersectRanges(run.blocks, needed), run.layer, replaced);
     } else if (run.blocks.end <= GetPageStart(run.blocks.begin) + kPageBlockCount) {

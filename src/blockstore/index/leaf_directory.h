@@ -25,8 +25,8 @@ struct LeafAddress {
 struct LeafHeader {
   LeafAddress address;
   LeafSummary summary;
-  // The summary's data_block_count when the block was written.
-  uint32_t stored_data_block_count = 0;
+  // Of the replica's last version when the block was written. Later changes are in the delta.
+  uint32_t version_bound = 0;
 };
 
 // The records of a block range: those of one device block, changed by the patches of the delta.

@@ -20,10 +20,12 @@ struct LeafSummary {
   // These two include tombstones.
   uint32_t last_record_block = 0;
   Layer highest_layer = 0;
-  uint32_t flags = 0;
+  uint16_t flags = 0;
+  // The data_block_count when the leaf's block was written.
+  uint16_t stored_data_block_count = 0;
 
   bool HasFlag(uint32_t flag) const { return (flags & flag) != 0; }
-  // Widens all fields but data_block_count to cover the pages of `index` in `blocks`.
+  // Widens all fields but the counts to cover the pages of `index` in `blocks`.
   void AddPages(const BlockIndex& index, BlockRange blocks);
 };
 

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "blockstore/index/layer_groups.h"
 #include "blockstore/index/leaf_codec.h"
+#include "blockstore/version_bound.h"
 
 namespace petal::blockstore {
 namespace {
@@ -88,7 +89,8 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
                 patches_);
     // A write removes no record without adding one for the same block.
     const bool only_widens_summary = is_write && !summary.HasFlag(LeafSummary::kDamageFlag);
-    if (!only_widens_summary) summary = {};
+    if (!only_widens_summary)
+      summary = {.stored_data_block_count = summary.stored_data_block_count};
     summary.AddPages(index, only_widens_summary ? mutation.blocks : entry.blocks);
   };
   for (const PendingMutation& pending : state_.GetReplica(segment).leaves.GetPendingMutations()) {
@@ -117,7 +119,7 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
 bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
   const BlockIndex& index = leaf.cached->index;
   return leaf.GetDelta().size() + patches_.size() > max_leaf_size_ || index.GetEncodedSize() == 0 ||
-         index.GetDataBlockCount() < leaf.header.stored_data_block_count / 2;
+         index.GetDataBlockCount() < leaf.header.summary.stored_data_block_count / 2;
 }
 
 bool LeafWriter::IsStorable(const LeafEntry& entry) const {
@@ -249,10 +251,11 @@ void LeafWriter::CommitLeaves(SegmentId segment, std::span<const NewLeaf> leaves
   std::vector<IndexRecord> written_blocks;
   ByteVector body;
   for (const NewLeaf& leaf : leaves) {
-    LeafHeader header;
+    LeafHeader header = {.version_bound =
+                             EncodeVersionBound(state_.GetReplica(segment).progress.last)};
     header.summary.AddPages(leaf.index, leaf.blocks);
-    header.summary.data_block_count = header.stored_data_block_count =
-        leaf.index.GetDataBlockCount();
+    header.summary.data_block_count = leaf.index.GetDataBlockCount();
+    header.summary.stored_data_block_count = static_cast<uint16_t>(header.summary.data_block_count);
     if (locations.empty() || !NeedsBlock(leaf.blocks, leaf.bytes.size())) {
       if (leaf.bytes.size() > max_leaf_size_ / 2) MarkCovered("blockstore.leaf_kept_in_log");
       LeafDirectory::EncodeLeaf(leaf.blocks, header, leaf.bytes, body);

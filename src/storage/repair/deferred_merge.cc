@@ -123,9 +123,28 @@ Task<Status> DeferredMerge::MergeNextBatch() {
 
 Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {
   Merger merger(replica_, source_, urgency);
-  PETAL_CO_ASSIGN_OR_RETURN(const uint64_t end, co_await merger.MergeBatch(ranges));
-  for (const BlockRange range : ClipRanges(ranges, {0, end})) missing_.Remove(range);
+  const StatusOr<uint64_t> end = co_await merger.MergeBatch(ranges);
+  if (!end.ok()) {
+    if (merger.GetUnprovenBlocks().empty()) co_return end.status();
+    SkipBlocks(merger.GetUnprovenBlocks());
+    co_return absl::OkStatus();
+  }
+  for (const BlockRange range : ClipRanges(ranges, {0, *end})) missing_.Remove(range);
   co_return absl::OkStatus();
+}
+
+void DeferredMerge::SkipBlocks(std::span<const BlockRange> ranges) {
+  MarkCovered("repair.merge_skips_unproven_block");
+  UpdateAbandonedBlocks();
+  for (const BlockRange range : ranges) {
+    missing_.Remove(range);
+    abandoned_.AddBlocks(range, 0);
+  }
+  const ChangeLog& changes = replica_.GetChanges();
+  next_change_index_ = changes.size();
+  for (const Change& write : ListWritesAfter(changes, replica_.GetProgress().run_start))
+    abandoned_.RemoveBlocks(write.blocks, write.layer, live_layers_);
+  replica_.UpdateReport();
 }
 
 }  // namespace petal

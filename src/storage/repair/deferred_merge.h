@@ -32,6 +32,8 @@ class DeferredMerge {
   std::vector<BlockRange> ListMissing(BlockRange blocks) const;
   Task<Status> MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency);
   Task<> MergeRequestedBlocks();
+  // Moves `ranges`, which the spare has lost, from missing_ to abandoned_.
+  void SkipBlocks(std::span<const BlockRange> ranges);
   // Removes the blocks that new changes have replaced from abandoned_, and returns the others.
   const OutdatedBlocks& UpdateAbandonedBlocks();
   // Tries to copy them from `source`.

@@ -4,7 +4,6 @@
 
 #include "base/coverage.h"
 #include "blockstore/index_loading.h"
-#include "storage/repair/lost_records.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
 
@@ -15,9 +14,12 @@ namespace {
 RecordBatch BuildLocalBatch(const BlockStore& blocks, SegmentId segment,
                             const std::vector<BlockRange>& ranges) {
   RecordBatch batch = {ranges, blocks.GetProgress(segment), blocks.GetLayers(segment)};
-  for (const BlockRange range : ranges)
+  for (const BlockRange range : ranges) {
     std::ranges::copy(blocks.ListRecords(segment, range),
                       std::back_inserter(batch.records.records));
+    std::ranges::copy(blocks.ListZeroRuns(segment, range, SIZE_MAX),
+                      std::back_inserter(batch.zero_runs));
+  }
   std::ranges::copy_if(
       blocks.GetChanges(segment), std::back_inserter(batch.changes), [&](const Change& change) {
         return change.blocks.end > ranges.front().begin && change.blocks.begin < ranges.back().end;
@@ -25,9 +27,15 @@ RecordBatch BuildLocalBatch(const BlockStore& blocks, SegmentId segment,
   return batch;
 }
 
-// Resolves the kLost records in `range`, and appends its unreadable records to `unreadable`.
+struct RebuildResult {
+  std::vector<BlockRecord> unreadable;
+  bool has_unproven_record = false;
+};
+
+// Resolves the kLost records in `range`, and adds its outcome to `result`.
 Status RebuildRange(LocalStore& store, SegmentId segment, BlockRange range,
-                    const RecordBatch& witness, std::vector<BlockRecord>& unreadable) {
+                    const RecordBatch& witness, UnprovenContent unproven_content,
+                    RebuildResult& result) {
   Replica* const replica = store.FindReplica(segment);
   if (replica == nullptr || !replica->IsMember())
     return absl::NotFoundError("the replica was dropped");
@@ -35,12 +43,13 @@ Status RebuildRange(LocalStore& store, SegmentId segment, BlockRange range,
   BlockStore& blocks = store.GetBlocks();
   PETAL_RETURN_IF_ERROR(blocks.RequestIndex(segment, range));
   const RecordBatch own = BuildLocalBatch(blocks, segment, {range});
-  const RecordSet resolved = {ResolveLostRecords(own, witness, replica->GetView().config)};
+  const ResolvedRecords resolved =
+      ResolveLostRecords(own, witness, replica->GetView().config, unproven_content);
   const auto is_lost = [](const BlockRecord& record) { return record.kind == RecordKind::kLost; };
   std::vector<BlockRecord> lost;
   std::ranges::copy_if(own.records.records, std::back_inserter(lost), is_lost);
   // Without a mutation, the store may yet read the leaf again.
-  if (std::ranges::count_if(resolved.records, is_lost) == std::ssize(lost)) lost.clear();
+  if (resolved.records == own.records.records) lost.clear();
   for (const Replacement& part : ListOverlays(lost, {})) {
     MarkCovered("repair.lost_records_rebuilt");
     std::vector<BlockRecord> records;
@@ -55,22 +64,26 @@ Status RebuildRange(LocalStore& store, SegmentId segment, BlockRange range,
     PETAL_RETURN_IF_ERROR(
         blocks.Install(segment, part.blocks, part.layers, records, {}, /*log_change=*/false));
   }
-  std::ranges::copy(ListDamagedRecords(resolved), std::back_inserter(unreadable));
+  std::ranges::copy(ListDamagedRecords({resolved.records}), std::back_inserter(result.unreadable));
+  result.has_unproven_record = result.has_unproven_record || !resolved.unproven.empty();
   return absl::OkStatus();
 }
 
 }  // namespace
 
-Task<Status> RebuildLostRecords(LocalStore& store, RepairSource source, SegmentId segment,
-                                std::vector<BlockRecord>& damaged) {
-  std::vector<BlockRecord> unreadable;
+Task<StatusOr<bool>> RebuildLostRecords(LocalStore& store, RepairSource source, SegmentId segment,
+                                        UnprovenContent unproven_content,
+                                        std::vector<BlockRecord>& damaged) {
+  RebuildResult result;
   for (std::vector<BlockRange> ranges = ListLostBlocks(damaged); !ranges.empty();) {
     PETAL_CO_ASSIGN_OR_RETURN(
         const RecordBatch witness,
         co_await FetchRecords(store, source, segment, ranges, RepairUrgency::kDelta,
                               FetchContent::kIndexAndHistory));
     for (const BlockRange range : witness.ranges) {
-      const auto rebuild = [&] { return RebuildRange(store, segment, range, witness, unreadable); };
+      const auto rebuild = [&] {
+        return RebuildRange(store, segment, range, witness, unproven_content, result);
+      };
       PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store, rebuild));
     }
     ranges = ClipRanges(ranges, {witness.ranges.back().end, kSegmentBlockLimit});
@@ -80,13 +93,17 @@ Task<Status> RebuildLostRecords(LocalStore& store, RepairSource source, SegmentI
   const auto get_key = [](const BlockRecord& record) {
     return std::pair(record.block, record.layer);
   };
-  std::ranges::set_union(former, unreadable, std::back_inserter(damaged), {}, get_key, get_key);
-  co_return absl::OkStatus();
+  std::ranges::set_union(former, result.unreadable, std::back_inserter(damaged), {}, get_key,
+                         get_key);
+  co_return result.has_unproven_record;
 }
 
-Task<Status> SubstituteOwnRecords(const Replica& replica, RecordBatch& batch) {
+Task<Status> SubstituteOwnRecords(const Replica& replica, UnprovenContent unproven_content,
+                                  RecordBatch& batch) {
   LocalStore& store = replica.GetStore();
   BlockStore& blocks = store.GetBlocks();
+  ApplyHistoryToLostRecords(batch);
+  batch.unproven_records.clear();
   for (std::vector<BlockRange> ranges = ListLostBlocks(batch.records.records); !ranges.empty();) {
     MarkCovered("repair.source_has_lost_records");
     PETAL_CO_RETURN_IF_ERROR(
@@ -94,8 +111,11 @@ Task<Status> SubstituteOwnRecords(const Replica& replica, RecordBatch& batch) {
     std::vector<BlockRange> prefix = ranges;
     LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData, BlockStore::kMaxTransferBlocks,
                 prefix);
-    batch.records.records = ResolveLostRecords(
-        batch, BuildLocalBatch(blocks, replica.GetId(), prefix), replica.GetView().config);
+    ResolvedRecords resolved =
+        ResolveLostRecords(batch, BuildLocalBatch(blocks, replica.GetId(), prefix),
+                           replica.GetView().config, unproven_content);
+    batch.records.records = std::move(resolved.records);
+    std::ranges::copy(resolved.unproven, std::back_inserter(batch.unproven_records));
     ranges = ClipRanges(ranges, {prefix.back().end, kSegmentBlockLimit});
   }
   co_return absl::OkStatus();

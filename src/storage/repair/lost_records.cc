@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blockstore/index/layer_groups.h"
+#include "blockstore/version_bound.h"
 #include "storage/replica/change_log.h"
 
 namespace petal {
@@ -16,52 +17,135 @@ struct VisibleBlock {
   bool IsWithin(BlockRange blocks) const { return block >= blocks.begin && block < blocks.end; }
 };
 
-bool HasChangeAfter(const RecordBatch& replica, VisibleBlock key, Version version,
-                    bool counts_repairs) {
-  return std::ranges::any_of(replica.changes, [&](const Change& change) {
-    return key.IsWithin(change.blocks) && change.version > version &&
-           (change.layer <= key.layer || change.layer == kSalvageLayer) &&
-           (counts_repairs || change.kind != ChangeKind::kRepair);
-  });
+VisibleBlock GetVisibleBlock(const BlockRecord& record, const LayerSet& live_layers) {
+  return {record.block, GetLayerGroup(live_layers, record.layer).end - 1};
 }
 
-bool IsWrittenInRun(const RecordBatch& replica, VisibleBlock key) {
-  return HasChangeAfter(replica, key, replica.progress.run_start, /*counts_repairs=*/false);
+// Returns the highest version in the change log of `replica` that affects `key`.
+Version FindLastChange(const RecordBatch& replica, VisibleBlock key, bool counts_repairs) {
+  Version last;
+  for (const Change& change : replica.changes) {
+    if (key.IsWithin(change.blocks) &&
+        (change.layer <= key.layer || change.layer == kSalvageLayer) &&
+        (counts_repairs || change.kind != ChangeKind::kRepair))
+      last = std::max(last, change.version);
+  }
+  return last;
 }
 
-// As in a delta sync, that holds if neither has changed the block since a version that both share.
-bool IsContentShared(const RecordBatch& target, const RecordBatch& witness,
-                     const SegmentConfig& config, VisibleBlock key) {
+Version FindLastWrite(const RecordBatch& replica, VisibleBlock key) {
+  return FindLastChange(replica, key, /*counts_repairs=*/false);
+}
+
+// Returns nothing if `replica` has no record for `key`, not even a tombstone.
+std::optional<BlockRecord> FindVisibleRecord(const RecordBatch& replica, VisibleBlock key) {
+  std::optional<BlockRecord> visible;
+  for (const BlockRecord& record :
+       std::ranges::equal_range(replica.records.records, key.block, {}, &BlockRecord::block)) {
+    if (record.layer <= key.layer) visible = record;
+  }
+  const auto run = std::ranges::partition_point(
+      replica.zero_runs, [key](const ZeroRun& each) { return each.blocks.end <= key.block; });
+  if (!visible && run != replica.zero_runs.end() && key.IsWithin(run->blocks) &&
+      run->layer <= key.layer)
+    return BlockRecord{key.block, 0, RecordKind::kZero};
+  return visible;
+}
+
+// Returns the last version up to `version` that is provably on the history; Version() if none is.
+Version ClipToHistory(const SegmentConfig& config, Version version) {
+  version = std::min(version, config.FindGenerationEnd(version.generation).value_or(version));
+  return config.IsOnHistory(version) ? version : Version();
+}
+
+// Returns a version after which no write up to the last one of `replica` has changed `key`.
+Version FindWriteBound(const RecordBatch& replica, VisibleBlock key) {
+  const ReplicaProgress& progress = replica.progress;
+  const std::optional<BlockRecord> record = FindVisibleRecord(replica, key);
+  // Unlike the change log, the index never forgets a write.
+  Version index_bound = progress.last;
+  if (record && record->kind == RecordKind::kLost) {
+    index_bound = DecodeVersionBound(record->checksum, progress.last.generation);
+  } else if (!record && progress.IsMergeSource()) {
+    index_bound = progress.run_start;
+  }
+  const Version run_bound =
+      std::min(index_bound, std::max(progress.horizon, FindLastWrite(replica, key)));
+  if (run_bound > progress.run_start || GetSyncedVersion(progress, key.block) != progress.last)
+    return std::max(run_bound, progress.run_start);
+  // Only repairs show the writes that the replica has skipped, and only once it is complete.
+  const Version log_bound =
+      progress.IsComplete()
+          ? std::max(progress.horizon, FindLastChange(replica, key, /*counts_repairs=*/true))
+          : progress.run_start;
+  return std::min({progress.run_start, index_bound, log_bound});
+}
+
+// Returns a version up to which `replica` has every write of `key`.
+Version FindSyncedVersion(const RecordBatch& replica, VisibleBlock key) {
+  const ReplicaProgress& progress = replica.progress;
   // Layers only grow, so a write leaves no earlier one missing in its layer or above.
-  Version shared =
-      std::min(target.progress.last, IsWrittenInRun(witness, key)
-                                         ? witness.progress.last
-                                         : GetSyncedVersion(witness.progress, key.block));
-  shared = std::min(shared, config.FindGenerationEnd(shared.generation).value_or(shared));
-  // Only repairs show the writes that the target has skipped, and only once it is complete.
-  const bool precedes_run = shared < target.progress.run_start;
-  return shared != Version() && config.IsOnHistory(shared) &&
-         std::max(target.progress.last, witness.progress.last).generation <= config.generation &&
-         shared >= std::max(target.progress.horizon, witness.progress.horizon) &&
-         (!precedes_run || target.progress.IsComplete()) &&
-         !HasChangeAfter(target, key, shared, precedes_run) &&
-         !HasChangeAfter(witness, key, shared, /*counts_repairs=*/true);
+  const Version last_write = FindLastWrite(replica, key);
+  if (last_write > progress.run_start ||
+      (progress.IsMergeSource() && FindVisibleRecord(replica, key)))
+    return progress.last;
+  return std::max(last_write, GetSyncedVersion(progress, key.block));
+}
+
+// Returns whether `witness` has the content that `key` has had from `write_bound` up to `last`.
+bool HasContent(const RecordBatch& witness, const SegmentConfig& config, VisibleBlock key,
+                Version write_bound, Version last) {
+  const ReplicaProgress& progress = witness.progress;
+  const Version shared = ClipToHistory(config, std::min(last, FindSyncedVersion(witness, key)));
+  // Without abandoned writes, its changes up to `last` have only copied the same content.
+  const bool is_linear =
+      progress.gap && progress.gap->has_linear_history && config.IsOnHistory(progress.last);
+  const Version max_change = is_linear ? std::max(shared, ClipToHistory(config, last)) : shared;
+  return shared != Version() && shared >= write_bound &&
+         std::max(last, progress.last).generation <= config.generation &&
+         std::max(progress.horizon, FindLastChange(witness, key, /*counts_repairs=*/true)) <=
+             max_change;
+}
+
+// Returns whether a hole of a replica that has every write up to `synced` is only that of a new
+// disk.
+bool PrecedesFirstWrite(const ReplicaProgress& progress, Version synced) {
+  return synced == Version() || (synced.sequence == 0 && progress.gap &&
+                                 (progress.gap->StartedEmpty() || progress.horizon == Version()));
+}
+
+// Returns false if `witness` provably lacks the content of `key` that `target` has lost.
+bool MayHaveContent(const RecordBatch& target, const RecordBatch& witness,
+                    const SegmentConfig& config, VisibleBlock key, Version write_bound) {
+  const std::optional<BlockRecord> record = FindVisibleRecord(witness, key);
+  const Version synced = FindSyncedVersion(witness, key);
+  if (record ? record->kind == RecordKind::kLost : PrecedesFirstWrite(witness.progress, synced))
+    return false;
+  // `disk recover` has already taken what it could.
+  if (synced.generation < config.reset_generation &&
+      write_bound <= Version{config.reset_generation, 0})
+    return false;
+  const Version write = FindLastWrite(target, key);
+  const bool has_missed_write =
+      synced != Version() &&
+      write <= std::max(target.progress.acknowledged, witness.progress.acknowledged) &&
+      config.IsOnHistory(write) &&
+      write > std::max({synced, witness.progress.horizon,
+                        FindLastChange(witness, key, /*counts_repairs=*/true)});
+  return !has_missed_write;
 }
 
 // A spare has no records but those of its logged writes.
 bool IsProvablyAbsent(const RecordBatch& replica, VisibleBlock key) {
   return replica.progress.HoldsOnlyRun() &&
-         replica.progress.horizon <= replica.progress.run_start && !IsWrittenInRun(replica, key);
+         replica.progress.horizon <= replica.progress.run_start &&
+         FindLastWrite(replica, key) <= replica.progress.run_start;
 }
 
 // Returns the record that `witness` shows for `key`, without its data; a tombstone if it has none.
 BlockRecord CopyVisibleRecord(const RecordBatch& witness, VisibleBlock key) {
-  BlockRecord copy = {key.block, 0, RecordKind::kZero};
-  for (const BlockRecord& record :
-       std::ranges::equal_range(witness.records.records, key.block, {}, &BlockRecord::block)) {
-    if (record.layer > key.layer) break;
-    copy = record;
-  }
+  BlockRecord copy =
+      FindVisibleRecord(witness, key).value_or(BlockRecord{key.block, 0, RecordKind::kZero});
   if (copy.kind == RecordKind::kData) copy.kind = RecordKind::kDamaged;
   return copy;
 }
@@ -69,7 +153,7 @@ BlockRecord CopyVisibleRecord(const RecordBatch& witness, VisibleBlock key) {
 // Returns whether `copy`, a result of CopyVisibleRecord, shows the same content as `lower`.
 bool RepeatsRecord(const BlockRecord& copy, const BlockRecord& lower) {
   const RecordKind kind = lower.kind == RecordKind::kData ? RecordKind::kDamaged : lower.kind;
-  return copy.kind == kind && copy.checksum == lower.checksum && kind != RecordKind::kLost;
+  return copy.kind == kind && copy.checksum == lower.checksum;
 }
 
 }  // namespace
@@ -83,14 +167,22 @@ std::vector<BlockRange> ListLostBlocks(std::span<const BlockRecord> records) {
   return ranges;
 }
 
-std::vector<BlockRecord> ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
-                                            const SegmentConfig& config) {
+void ApplyHistoryToLostRecords(RecordBatch& batch) {
+  for (BlockRecord& record : batch.records.records) {
+    if (record.kind != RecordKind::kLost) continue;
+    record.checksum =
+        EncodeVersionBound(FindWriteBound(batch, GetVisibleBlock(record, batch.layers)));
+  }
+}
+
+ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
+                                   const SegmentConfig& config, UnprovenContent unproven_content) {
   const LayerSet live_layers = target.layers.Intersect(witness.layers);
   const std::vector<BlockRecord>& records = target.records.records;
-  std::vector<BlockRecord> resolved;
+  ResolvedRecords result;
+  std::vector<BlockRecord>& resolved = result.records;
   for (auto record = records.begin(); record != records.end(); ++record) {
-    const LayerRange group = GetLayerGroup(live_layers, record->layer);
-    const VisibleBlock key = {record->block, group.end - 1};
+    const VisibleBlock key = GetVisibleBlock(*record, live_layers);
     const auto contains_block = [key](BlockRange blocks) { return key.IsWithin(blocks); };
     if (record->kind != RecordKind::kLost || std::ranges::none_of(witness.ranges, contains_block)) {
       resolved.push_back(*record);
@@ -101,19 +193,34 @@ std::vector<BlockRecord> ResolveLostRecords(const RecordBatch& target, const Rec
         next != records.end() && next->block == key.block && next->layer <= key.layer;
     const bool is_lowest = resolved.empty() || resolved.back().block != key.block;
     if (is_hidden || (is_lowest && IsProvablyAbsent(target, key))) continue;
-    if (!IsContentShared(target, witness, config, key)) {
-      resolved.push_back(*record);
-      continue;
+
+    BlockRecord lost = *record;
+    Version write_bound = FindWriteBound(target, key);
+    if (const Version witness_bound = FindWriteBound(witness, key);
+        witness_bound < write_bound &&
+        write_bound <= ClipToHistory(config, witness.progress.last)) {
+      write_bound = witness_bound;
+      lost.checksum = EncodeVersionBound(write_bound);
     }
     BlockRecord copy = CopyVisibleRecord(witness, key);
+    if (copy.kind == RecordKind::kLost ||
+        !HasContent(witness, config, key, write_bound, target.progress.last)) {
+      const bool is_unproven = MayHaveContent(target, witness, config, key, write_bound);
+      if (!is_unproven || unproven_content == UnprovenContent::kReject) {
+        resolved.push_back(lost);
+        if (is_unproven) result.unproven.push_back(lost);
+        continue;
+      }
+    }
     // A replica with a gap keeps every tombstone, because lower layers may arrive later.
-    const bool is_redundant =
-        is_lowest ? copy.kind == RecordKind::kZero && target.progress.IsComplete()
-                  : copy.layer < group.begin && RepeatsRecord(copy, resolved.back());
+    const bool is_redundant = is_lowest
+                                  ? copy.kind == RecordKind::kZero && target.progress.IsComplete()
+                                  : copy.layer < GetLayerGroup(live_layers, record->layer).begin &&
+                                        RepeatsRecord(copy, resolved.back());
     copy.layer = std::max(copy.layer, record->layer);
     if (!is_redundant) resolved.push_back(copy);
   }
-  return resolved;
+  return result;
 }
 
 }  // namespace petal

@@ -11,10 +11,24 @@ namespace petal {
 // Returns the blocks of the kLost `records`, ascending and disjoint.
 std::vector<BlockRange> ListLostBlocks(std::span<const BlockRecord> records);
 
+// Lowers the version bound of each kLost record of `batch` to what its change log shows, which
+// makes the record valid on another replica. The batch needs its history.
+void ApplyHistoryToLostRecords(RecordBatch& batch);
+
+// What happens to a kLost record if another replica's content is neither provably the same nor
+// provably outdated. Only `disk recover` may accept it.
+enum class UnprovenContent { kReject, kAccept };
+
+struct ResolvedRecords {
+  std::vector<BlockRecord> records;
+  // The kLost `records` whose content the witness may hold, so that it must keep its own.
+  std::vector<BlockRecord> unproven;
+};
+
 // Returns the records of `target`, with each kLost one replaced by the content of `witness` if that
-// is provably the same. Data appears as a kDamaged record with its checksum. Both batches need
-// their history.
-std::vector<BlockRecord> ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
-                                            const SegmentConfig& config);
+// is provably the same. Data appears as a kDamaged record with its checksum. A record that stays
+// kLost changes only if the witness lowers its version bound. Both batches need their history.
+ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
+                                   const SegmentConfig& config, UnprovenContent unproven_content);
 
 }  // namespace petal

@@ -75,6 +75,11 @@ Task<Status> Merger::AddEarlierRuns(InstallBatch& batch, FetchContent content) {
     batch.records = std::move(combined.records);
     batch.replacements = std::move(combined.overlays);
     batch.ranges = ClipRanges(batch.ranges, {0, combined.end_block});
+    std::ranges::copy(earlier.unproven_records, std::back_inserter(batch.unproven_records));
+    // The later run may have replaced them.
+    std::erase_if(batch.unproven_records, [&](const BlockRecord& record) {
+      return std::ranges::count(batch.records.records, record) == 0;
+    });
     batch.progress.run_start = earlier.progress.run_start;
   }
   co_return absl::OkStatus();

@@ -29,6 +29,8 @@ struct RecordBatch {
   bool has_logged_writes = false;
   // Its history: the changes that overlap `ranges`, and the delta cursor in `progress`.
   std::vector<Change> changes;
+  // The kLost records whose content the fetching replica may hold. They must not replace its own.
+  std::vector<BlockRecord> unproven_records;
 };
 
 // The index is the records without their data.

@@ -1,5 +1,7 @@
 #include "storage/repair/repairer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -39,7 +41,8 @@ Task<StatusOr<RecordBatch>> FetchForReplica(Replica& replica, RepairSource sourc
     PETAL_CO_ASSIGN_OR_RETURN(
         batch, co_await FetchForReplica(replica, source, ranges, urgency,
                                         FetchContent::kDataAndHistory, accepts_logged_writes));
-    PETAL_CO_RETURN_IF_ERROR(co_await SubstituteOwnRecords(replica, batch));
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await SubstituteOwnRecords(replica, UnprovenContent::kReject, batch));
   }
   co_return batch;
 }
@@ -255,8 +258,28 @@ std::vector<Replacement> Repairer::ListReplacedParts(std::vector<Replacement> re
   return ExcludeNewerWrites(replacements, newer_writes);
 }
 
+Status Repairer::CheckUnprovenRecords(const InstallBatch& batch,
+                                      std::span<const Replacement> parts) {
+  unproven_blocks_.clear();
+  for (const BlockRecord& record : batch.unproven_records) {
+    const auto part = std::ranges::partition_point(
+        parts, [&](const Replacement& each) { return each.blocks.end <= record.block; });
+    if (part != parts.end() && part->blocks.begin <= record.block &&
+        record.layer >= part->layers.begin && record.layer < part->layers.end)
+      unproven_blocks_.push_back({record.block, record.block + 1});
+  }
+  if (unproven_blocks_.empty()) return absl::OkStatus();
+  MarkCovered("repair.unproven_block_kept");
+  MergeRanges(unproven_blocks_);
+  return absl::FailedPreconditionError(
+      fmt::format("the source has lost the index of block {}, of which this replica may have the "
+                  "only intact copy",
+                  unproven_blocks_.front().begin));
+}
+
 Status Repairer::Install(const InstallBatch& batch, BlockRange& blocks) {
   PETAL_ASSIGN_OR_RETURN(const InstallPlan plan, PlanInstall(batch));
+  PETAL_RETURN_IF_ERROR(CheckUnprovenRecords(batch, plan.parts));
   const auto& [parts, is_overlay, logs_change] = plan;
   auto record = batch.records.records.begin();
   ByteSpan data = AsBytes(batch.records.data);

@@ -40,6 +40,9 @@ class Repairer {
   bool NeedsTrimsFirst() const;
   // Frees the blocks of `ranges` that the source has trimmed, and transfers no data.
   virtual Task<Status> CopyTrims(std::vector<BlockRange> ranges);
+  // Returns the blocks that have made the last install fail: the source has lost them, and this
+  // replica may hold their only intact copy.
+  const std::vector<BlockRange>& GetUnprovenBlocks() const { return unproven_blocks_; }
 
  protected:
   struct InstallPlan {
@@ -103,10 +106,14 @@ class Repairer {
  private:
   // Installs the next blocks of `batch`, from `next_block` on, as one transfer. Returns their end.
   Task<StatusOr<uint64_t>> InstallTransfer(const InstallBatch& batch, uint64_t next_block);
+  // Fails if one of `parts` would be replaced by one of batch.unproven_records.
+  Status CheckUnprovenRecords(const InstallBatch& batch, std::span<const Replacement> parts);
   // Installs the part of `batch` in `blocks`, and advances blocks.begin.
   Status Install(const InstallBatch& batch, BlockRange& blocks);
   // Adds to `records` the tombstones that hide this replica's data below `part`.
   void AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const;
+
+  std::vector<BlockRange> unproven_blocks_;
 };
 
 }  // namespace petal

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/coverage.h"
+#include "storage/repair/lost_record_repair.h"
 #include "storage/repair/repairer.h"
 #include "storage/repair/salvage_plan.h"
 #include "storage/scrub/healer.h"
@@ -72,6 +73,8 @@ Task<Status> Salvager::SalvageParts(RepairSource source, std::vector<Replacement
   for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
     PETAL_CO_ASSIGN_OR_RETURN(InstallBatch batch,
                               co_await FetchBatch(remaining, FetchContent::kData));
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await SubstituteOwnRecords(replica_, UnprovenContent::kAccept, batch));
     auto part = parts.end() - std::ssize(remaining);
     for (Replacement& replacement : batch.replacements) replacement.layers = (part++)->layers;
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch));
@@ -137,7 +140,7 @@ Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> s
 
 // Restores the damaged records of `replica` within `blocks` that a source has intact.
 Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sources,
-                           RangeSet blocks) {
+                           UnprovenContent unproven_content, RangeSet blocks) {
   while (!blocks.IsEmpty()) {
     std::vector<BlockRange> ranges =
         blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
@@ -145,9 +148,9 @@ Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sourc
                               co_await FindDamagedRecords(replica, ranges));
     for (const RepairSource& source : sources.subspan(1)) {
       if (damaged.empty()) break;
-      const StatusOr<bool> has_read_error =
-          co_await RestoreFromSource(replica.GetStore(), source, replica.GetId(), damaged);
-      PETAL_CO_RETURN_IF_ERROR(has_read_error.status());
+      const StatusOr<bool> is_inconclusive = co_await RestoreFromSource(
+          replica.GetStore(), source, replica.GetId(), unproven_content, damaged);
+      PETAL_CO_RETURN_IF_ERROR(is_inconclusive.status());
     }
     for (const BlockRange range : ranges) blocks.Remove(range);
   }
@@ -169,15 +172,19 @@ Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
     const RepairSource& source = sources[entry.first.second];
     PETAL_CO_RETURN_IF_ERROR(co_await salvager.SalvageParts(source, std::move(entry.second)));
   }
-  PETAL_CO_RETURN_IF_ERROR(
-      co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks)));
+  PETAL_CO_RETURN_IF_ERROR(co_await RestoreBlocks(replica, sources, UnprovenContent::kReject,
+                                                  std::move(plan.duplicated_blocks)));
   for (int attempt = 0; attempt < kReadRetryCount; ++attempt) {
     RangeSet damaged;
     for (const BlockRange blocks :
          replica.GetStore().GetBlocks().ListDamagedBlocks(replica.GetId())) {
       damaged.Add(blocks);
     }
-    PETAL_CO_RETURN_IF_ERROR(co_await RestoreBlocks(replica, sources, std::move(damaged)));
+    // An unproven block may be outdated, so it is the last resort.
+    const UnprovenContent unproven_content =
+        attempt + 1 == kReadRetryCount ? UnprovenContent::kAccept : UnprovenContent::kReject;
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await RestoreBlocks(replica, sources, unproven_content, std::move(damaged)));
   }
   co_return absl::OkStatus();
 }

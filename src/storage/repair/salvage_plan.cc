@@ -71,8 +71,10 @@ void AddReplica(const RecordBatch& replica, size_t index, const LayerSet& live_l
   }
   for (const BlockRecord& record : replica.records.records) {
     update({record.block, record.block + 1}, record.layer, [&](BlockState& state, Layer group) {
+      // All kLost records count as one content.
+      const uint32_t checksum = record.kind == RecordKind::kLost ? 0 : record.checksum;
       state.records[group] =
-          record.kind == RecordKind::kZero ? std::nullopt : std::optional(record.checksum);
+          record.kind == RecordKind::kZero ? std::nullopt : std::optional(checksum);
     });
   }
   for (const Change& change : replica.changes) {

@@ -202,14 +202,10 @@ Task<Status> DeltaCopier::CopyMissedBlocks() {
 
   const Version from = Decode(missed.from());
   const bool is_log_trimmed = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
-  // A full copy forgets the gap, which a merge from a spare needs. A delta of all blocks keeps it.
-  const auto may_be_merge_source = [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && !entry.IsCurrent() && entry.store != store_.GetId();
-  };
-  const bool has_spare =
-      std::ranges::any_of(replica_.GetView().config.replicas, may_be_merge_source);
-  const bool keeps_gap = (has_spare || gap.delta_cursor != 0) && MayStoreDeltaCursor() &&
-                         replica_.GetProgress().GetCompleteVersion() != Version();
+  // A full copy forgets the gap, which a merge from a spare and the proof of a block that the
+  // source has lost both need. A delta of all blocks keeps it.
+  const bool keeps_gap = replica_.GetProgress().GetCompleteVersion() != Version() &&
+                         (!gap.StartedEmpty() || gap.delta_cursor != 0);
   const bool needs_full_copy = is_log_trimmed && !keeps_gap;
   // To a new replica, the changes since the beginning are everything.
   if (from.sequence == 0 || is_log_trimmed) LowerUrgency(RepairUrgency::kRedundancy);

@@ -81,27 +81,29 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
 }  // namespace
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       UnprovenContent unproven_content,
                                        std::vector<BlockRecord>& damaged) {
-  PETAL_CO_RETURN_IF_ERROR(co_await RebuildLostRecords(store, source, segment, damaged));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      bool is_inconclusive,
+      co_await RebuildLostRecords(store, source, segment, unproven_content, damaged));
   std::vector<BlockRange> ranges;
   ranges.reserve(damaged.size());
   for (const BlockRecord& record : damaged) {
     if (record.kind == RecordKind::kDamaged) ranges.push_back({record.block, record.block + 1});
   }
   MergeRanges(ranges);
-  bool has_read_error = false;
   while (!ranges.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch,
                               co_await FetchRecords(store, source, segment, ranges, kUrgency));
     PETAL_CO_RETURN_IF_ERROR(co_await RestoreBatch(store, segment, batch.records, damaged));
-    has_read_error = has_read_error || batch.records.has_read_error;
+    is_inconclusive = is_inconclusive || batch.records.has_read_error;
     ranges = ClipRanges(ranges, {batch.ranges.back().end, kSegmentBlockLimit});
   }
   if (!damaged.empty()) {
     PETAL_CO_RETURN_IF_ERROR(co_await RestoreReplacedRecords(store, source, segment, damaged));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
-  co_return has_read_error;
+  co_return is_inconclusive;
 }
 
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
@@ -114,7 +116,7 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
   const size_t damaged_count = records.size();
   if (!records.empty()) {
     const Status status = co_await RestoreOwnReplacedRecords(store, view.id, records);
-    if (!status.ok()) failures.has_read_error = true;
+    if (!status.ok()) failures.is_inconclusive = true;
   }
   // Offline replicas come last, because asking them usually ends in a timeout.
   for (const bool is_in_write_set : {true, false}) {
@@ -124,17 +126,17 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
         continue;
       }
       const RepairSource source{entry.store, view.GetAddress(entry)};
-      const StatusOr<bool> has_read_error =
-          co_await RestoreFromSource(store, source, view.id, records);
+      const StatusOr<bool> is_inconclusive =
+          co_await RestoreFromSource(store, source, view.id, UnprovenContent::kReject, records);
       // A later read may succeed, so a replica that the leader could drop has not yet answered.
       const bool may_be_dropped =
           !entry.IsCurrent() ||
           std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) >
               view.config.copy_count;
-      if (!has_read_error.ok()) {
+      if (!is_inconclusive.ok()) {
         failures.silent_stores.insert(entry.store);
-      } else if (*has_read_error && may_be_dropped) {
-        failures.has_read_error = true;
+      } else if (*is_inconclusive && may_be_dropped) {
+        failures.is_inconclusive = true;
       }
     }
   }
@@ -300,7 +302,7 @@ Task<> Healer::RunPass() {
     const bool is_answered = failures.silent_stores.empty();
     answered_pass_count_ = is_answered ? answered_pass_count_ + 1 : 0;
     conclusive_pass_count_ =
-        is_answered && !failures.has_read_error ? conclusive_pass_count_ + 1 : 0;
+        is_answered && !failures.is_inconclusive ? conclusive_pass_count_ + 1 : 0;
   }
   if (unrestored_count != 0 && unrestored_count_ == 0) {
     MarkCovered("repair.unrestored");

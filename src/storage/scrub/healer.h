@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/repair/lost_records.h"
 #include "storage/repair/record_fetch.h"
 #include "storage/replica/range_set.h"
 #include "storage/replica/replica.h"
@@ -16,16 +17,17 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
                                                             std::vector<BlockRange>& ranges);
 
 // Rewrites the `damaged` records that `source` has intact, and removes them. Returns whether the
-// source had a read error.
+// source may have another one: it had a read error, or its content is unproven.
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       UnprovenContent unproven_content,
                                        std::vector<BlockRecord>& damaged);
 
 // Why a later attempt may restore more records.
 struct RestoreFailures {
   // They have not answered, and are not asked again.
   std::set<StoreId> silent_stores;
-  // A replica that the leader could drop has failed to read a block.
-  bool has_read_error = false;
+  // A replica that the leader could drop has failed to read a block, or cannot prove it current.
+  bool is_inconclusive = false;
 };
 
 // Rewrites the kDamaged and kLost `records` of a replica on `store` from the other replicas in
@@ -81,7 +83,7 @@ class Healer {
   // other replica answered.
   int pass_count_ = 0;
   int conclusive_pass_count_ = 0;
-  // As above, but a read error counts as an answer.
+  // As above, but an inconclusive answer counts too.
   int answered_pass_count_ = 0;
   bool has_new_damage_ = false;
   bool is_reported_ = false;

@@ -15,8 +15,10 @@ class LostLeafTest : public MirrorScenario {
                                                  kDiskSize - 2 * kStripeSize};
   static constexpr DiskRequest kReadSecondBlock{RequestKind::kRead, kBlockSize};
 
-  explicit LostLeafTest(size_t max_change_count = StorageOptions().max_change_count)
-      : MirrorScenario({.cluster = {.timing = {.expulsion_timeout = 60s}},
+  explicit LostLeafTest(size_t max_change_count = StorageOptions().max_change_count,
+                        size_t storage_count = ClusterConfig().storage_count)
+      : MirrorScenario({.storage_count = storage_count,
+                        .cluster = {.timing = {.expulsion_timeout = 60s}},
                         .storage = {.max_change_count = max_change_count,
                                     .memory_budget = std::make_shared<MemoryBudget>(kTiB, 1)},
                         .block_store = {.max_leaf_bytes = 200}}) {}
@@ -94,7 +96,7 @@ TEST_F(LostLeafTest, SpareAndReturningPeerEachRestoreWhatTheyHold) {
   CheckRestoration();
 }
 
-TEST_F(LostLeafTest, KnownBugSyncOfAFormerSpareReplacesIntactBlocks) {
+TEST_F(LostLeafTest, FormerSpareRestoresTheWritesOfItsEarlierRun) {
   constexpr DiskRequest kWriteSecondHalf{RequestKind::kWrite, kDiskSize / 2, kDiskSize / 2};
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
@@ -109,28 +111,103 @@ TEST_F(LostLeafTest, KnownBugSyncOfAFormerSpareReplacesIntactBlocks) {
   simulation_.RunFor(1s);
   RunRequest(kWriteSecondHalf, 2s).IgnoreError();
   left_->Start();
-  simulation_.RunFor(70s);
-  ASSERT_OK(RunRequest(kReadLaterStripes));
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
-  EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
+  CheckRestoration();
 }
 
 class LostLeafWithShortLogTest : public LostLeafTest {
  protected:
-  LostLeafWithShortLogTest() : LostLeafTest(/*max_change_count=*/4) {}
+  explicit LostLeafWithShortLogTest(size_t storage_count = ClusterConfig().storage_count)
+      : LostLeafTest(/*max_change_count=*/4, storage_count) {}
+
+  // Writes the first block of each segment until their first leaves have been rewritten.
+  void RewriteFirstLeaves() {
+    for (int count = 0; count < 40; ++count)
+      ASSERT_OK(RunRequest({RequestKind::kWrite, count % 2 * kStripeSize}));
+  }
+
+  // Destroys the first leaves after an overflow of the change logs.
+  void DestroyLeavesAfterOverflow(const StorageNode& node) {
+    for (int count = 0; count < 20; ++count)
+      ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+    ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(node));
+    simulation_.RunFor(6s);
+    ASSERT_TRUE(HasReached("storage.change_log_overflow"));
+  }
 };
 
-TEST_F(LostLeafWithShortLogTest, KnownBugSyncAfterAnOverflowReplacesIntactBlocks) {
+TEST_F(LostLeafWithShortLogTest, PeerRestoresALeafFromBeforeItsAbsence) {
   ASSERT_OK(TakeOffline(*right_));
-  for (int count = 0; count < 20; ++count)
-    ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
-  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
-  simulation_.RunFor(6s);
+  ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*left_));
   right_->Start();
-  simulation_.RunFor(70s);
+  CheckRestoration();
+}
+
+TEST_F(LostLeafWithShortLogTest, SpareShowsWhichBlocksThePeerMayRestore) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_NO_FATAL_FAILURE(RewriteFirstLeaves());
+  ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*left_));
+  right_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LostLeafWithShortLogTest, MergeKeepsTheBlocksThatTheSpareMayNotHaveHad) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteEvenBlocks());
+  ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*FindReplica("spare")));
+  left_->Kill();
+  right_->Start();
   ASSERT_OK(RunRequest(kReadLaterStripes));
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
-  EXPECT_TRUE(absl::IsDataLoss(RunRequest(kReadFirstBlock)));
+  EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
+  EXPECT_TRUE(HasReached("repair.merge_skips_unproven_block"));
+  EXPECT_EQ(GetState(*right_), "merging");
+  left_->Start();
+  CheckRestoration();
+}
+
+class LostLeafWithoutSpareTest : public LostLeafWithShortLogTest {
+ protected:
+  LostLeafWithoutSpareTest() : LostLeafWithShortLogTest(/*storage_count=*/2) {}
+
+  // Nothing then shows which blocks of the lost leaves `right_` has missed.
+  void ReturnPeerWithUnprovenBlocks() {
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_NO_FATAL_FAILURE(RewriteFirstLeaves());
+    ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*left_));
+    right_->Start();
+    simulation_.RunFor(70s);
+    EXPECT_TRUE(HasReached("repair.unproven_block_kept"));
+    ASSERT_EQ(GetState(*right_), "syncing");
+    ASSERT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).health(), "unavailable");
+    ASSERT_OK(RunRequest(kReadLaterStripes));
+  }
+};
+
+TEST_F(LostLeafWithoutSpareTest, PeerRestoresALeafFromBeforeItsAbsence) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*left_));
+  right_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LostLeafWithoutSpareTest, UnprovenBlocksWaitUntilTheyAreWritten) {
+  ASSERT_NO_FATAL_FAILURE(ReturnPeerWithUnprovenBlocks());
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, 2 * kStripeSize}));
+  CheckRestoration();
+}
+
+TEST_F(LostLeafWithoutSpareTest, DiskRecoveryTakesTheUnprovenBlocks) {
+  ASSERT_NO_FATAL_FAILURE(ReturnPeerWithUnprovenBlocks());
+  // The checker then expects the same content of this block from either replica.
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kStripeSize}));
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  EXPECT_TRUE(HasReached("metadata.unproven_blocks_accepted"));
+  CheckRestoration();
+}
+
+TEST_F(LostLeafWithoutSpareTest, ReadOfAnUnprovenBlockWaits) {
+  ASSERT_NO_FATAL_FAILURE(ReturnPeerWithUnprovenBlocks());
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunRequest(kReadSecondBlock, 20s)));
 }
 
 TEST_F(LostLeafTest, PeerDoesNotRestoreABlockWhoseWriteItMissed) {

@@ -94,6 +94,7 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   if (segment.config.HasMergingReplica() && context_.damage.FindDamage(id)) {
     return Health::kUnavailable;
   }
+  if (context_.damage.HasUnprovenBlocks(id)) return Health::kUnavailable;
   if (CountCurrentCopies(id) < state.disks.at(id.disk).GetCopyCount()) return Health::kDegraded;
   // Reads of damaged blocks wait for an offline replica, which only `disk recover` gives up.
   if (!std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsInWriteSet)) {

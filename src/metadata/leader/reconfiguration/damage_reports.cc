@@ -75,6 +75,13 @@ std::optional<DamageReports::Damage> DamageReports::FindDamage(SegmentId id) con
   return damage;
 }
 
+bool DamageReports::HasUnprovenBlocks(SegmentId id) const {
+  const std::optional<Damage> damage = FindDamage(id);
+  return damage && damage->is_unreadable && !damage->is_lost &&
+         std::ranges::count(state_.FindSegment(id)->config.replicas, ReplicaState::kSyncing,
+                            &ReplicaEntry::state) != 0;
+}
+
 std::vector<DamageReports::Damage> DamageReports::ListDamagedSegments() const {
   std::set<SegmentId> reported;
   for (const auto& [store, segments] : reports_) {

@@ -22,7 +22,7 @@ class DamageReports {
     // Every replica has been asked, and reads of the blocks fail. Otherwise a replica that is away
     // may still hold them, and reads wait for it.
     bool is_lost = false;
-    // No replica is away, but one may keep failing to read the blocks.
+    // No replica is away, but one may keep failing to read the blocks or to prove them current.
     bool is_unreadable = false;
   };
 
@@ -44,6 +44,9 @@ class DamageReports {
 
   // Returns nothing if some current replica knows of no block that it could not restore.
   std::optional<Damage> FindDamage(SegmentId id) const;
+  // Returns whether a syncing replica may hold blocks that no current one has, but cannot supply
+  // them. Its sync does not pass a block of a lost index leaf that it may hold.
+  bool HasUnprovenBlocks(SegmentId id) const;
   // Ascending.
   std::vector<Damage> ListDamagedSegments() const;
 

@@ -116,6 +116,18 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
       co_return bypass;
   }
   std::optional<Requirement> requirement = co_await CollectWitnesses(attempt);
+  if (facts.accepts_data_loss && facts.ChangesGeneration() &&
+      context_.damage.HasUnprovenBlocks(attempt.id)) {
+    // Only a salvage takes those blocks, and it needs every replica.
+    MarkCovered("metadata.unproven_blocks_accepted");
+    std::vector<StoreId> unsealed;
+    for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+      if (std::ranges::count(evidence.reports, entry.store, &ReplicaReport::store) == 0)
+        unsealed.push_back(entry.store);
+    }
+    co_await seal_stage_.SealReplicas(attempt, std::move(unsealed));
+    requirement.reset();
+  }
   if (requirement && PlanDeferredMerge(facts, evidence, *requirement)) {
     // Only the owner knows exactly which writes it will send again.
     if (!evidence.owner_watermark) co_await seal_stage_.SealOwner(attempt);
