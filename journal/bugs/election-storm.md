@@ -1,9 +1,48 @@
-# Elections repeat for minutes after a rack falls silent (open)
+# Elections repeated for minutes after a rack fell silent
 
-Seen once, on a busy 32-core machine: about 185 leaders in 8.6 minutes, and a request of 522 s, with no error and no wrong read.
-[The fleet run](../fleet.md#the-rehearsal) has the evidence. The cause is not established, and no test covers it.
+**Symptom.** 240 servers, 400 gateways and the metadata servers shared a busy 32-core machine. After a rack of 40 paused, there were about 185 leaders in
+8.6 minutes, and a request took 522 s. No read was wrong. [The fleet run](../fleet.md#the-rehearsal) has its figures.
 
-To repeat it, with 50 GB of memory and `petal` in `PATH`:
+## Cause
+
+Our first guess was that each new leader's registrations delayed its heartbeats. That happens, but it was the smaller part. In one reproduction a single
+leader lasted for 26 s after the fault and got nothing done: **the gateways' reaction to silence took all CPU time, which made healthy servers silent too.**
+The five metadata servers together got 0.1 core.
+
+The reproduction is [the recipe](#recipe) at half its size: 120 servers of 4 devices, 200 gateways, 1,500 disks and 1,500 requests a second, all confined
+to 8 cores of a shared machine, of which the steady state needs 3.7. Temporary counters in `Channel` gave these rates a second, about 20 s after the fault:
+
+| message | steady | in the storm | why |
+|---|---|---|---|
+| probes, gateway to server | 0 | 30,000 | Each silent link had its own path search, with three probes a round. |
+| padded pings between servers | 0 | 10,000 | one for each probe |
+| TLS handshakes of storage servers | 0 | 800 | The probes reached every pair of servers. |
+| pings, gateway to server | 450 | 30,000 | Each round pinged up to 64 neighbours. Each late lease renewal caused a ping, and each stuck segment four a second for each replica. |
+| forwarded announcements | 0 | 150,000 (seen after the first fixes) | Without a leader, every node repeated 512 a second. |
+
+All of these grow with gateways times servers. Two more defects kept the cluster from using a slow leader:
+
+- The election timeout was fixed. A leader whose loop took longer was replaced, and so was each successor.
+- A node ignored the leader's answer to `find_leader` if it came after the round's timeout of at most 2 s.
+
+## Fix
+
+| change | effect in the reproduction, each added to those above |
+|---|---|
+| none | Three runs on 6 or 8 cores. None had recovered when it was stopped, 45 to 170 s after the fault. |
+| Only a sample of a gateway's searches probes: 8 at once, then 2 a second. The others follow once one finds a route. A round pings 8 neighbours. | 1,100 probes a second. Leaders got 10 to 20% of a core, but 29 elections followed in 80 s. |
+| The election timeout doubles whenever a running leader or candidate is displaced, except the first time. A lease renewal stands for a ping. | 4 elections, but no recovery: no node could register with the last leader. |
+| The servers of stuck segments are pinged in turns. A node with many connections forwards 16 announcements a round. Late claims of leadership count. | It recovered, with 4 elections and a longest request of 19 s. |
+
+The displaced member reports the false timeout itself, because only it knows that it was running. So a crash never lengthens the timeout, and nor does a single pause.
+We rejected a heartbeat thread: the followers' loops stall too, and it would keep a leader whose loop hangs.
+
+**Tests.** Without the fix, `ElectionTest.ElectionsEndWhileEveryLeaderStalls` has 167 leaders, and the gateway of
+`StormTest.SilentRackAddsLittleTrafficWhileTheLeaderIsLate` sends 7,262 requests instead of 745. See also `SlowLeaderTest`.
+
+## Recipe
+
+It needs 50 GB of memory, and `petal` in `PATH`.
 
 ```sh
 {

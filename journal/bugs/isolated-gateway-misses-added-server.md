@@ -41,7 +41,7 @@ At first an announcement passed only a metadata server, the last server, or both
 **Rule.** Every node repeats the announcements that it knows on its connections (`AnnouncementForwarder`): those to and between metadata servers, between gateways and storage servers,
 and between announcers and last servers. It opens none for this. The short-lived connections for repair and probes are not used.
 
-- **Bounded.** Every 250 ms, a node sends up to 8 entries on each of up to 16 connections, which it takes in turns. A hop therefore takes longer on a node with more connections or entries.
+- **Bounded.** Every 250 ms, a node sends up to 8 entries on each of up to 16 connections, which it takes in turns. With more connections, it sends [16 entries in all](election-storm.md). A hop therefore takes longer on a node with more connections or entries.
   A node keeps 256 entries, each for 5 s, and a new one evicts the oldest.
 - **Idle in a healthy cluster.** Plain flooding would never end, because neighbors renew each other's entries. So an entry that the leader may lack travels as a call, which every node accepts.
   A node without a leader calls all neighbors, and a node with one calls only the leader. All else is a notification, which a node with a leader accepts only from that leader.

@@ -39,8 +39,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   MetadataNode(EventLoop& loop, Network& network, MetadataOptions options)
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_METADATA, options_.address},
-        transport_(node_,
-                   [this](const std::string& address) { log_->ReportConnectionRefused(address); }),
+        transport_(
+            node_, [this](const std::string& address) { log_->ReportConnectionRefused(address); },
+            [this] { return log_->GetTimeoutFactor(); }),
         listener_(
             node_, [this](Channel&) { return CreateHandlers(); },
             [this](const std::string& address) { return IsClusterAddress(address); }) {}

@@ -35,7 +35,8 @@ Task<> PaxosTransport::WatchConnection(Peer& peer) {
     co_await Sleep(node_.loop, timeout);
   }
   // After a partition, a new connection works at once where TCP would still be backing off.
-  co_await CloseWhenSilent(node_.loop, peer.channel, timeout);
+  co_await CloseWhenSilent(node_.loop, peer.channel,
+                           [this, timeout] { return timeout * get_timeout_factor_(); });
 }
 
 void PaxosTransport::CheckMember(const std::string& address) {

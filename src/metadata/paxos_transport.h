@@ -14,9 +14,13 @@ namespace petal {
 // Sends Paxos messages over one outgoing channel per member.
 class PaxosTransport final : public paxos::Transport {
  public:
-  // `on_refused` runs when no process listens at an address.
-  PaxosTransport(Node& node, std::function<void(const std::string&)> on_refused)
-      : node_(node), on_refused_(std::move(on_refused)) {}
+  // `on_refused` runs when no process listens at an address. `get_timeout_factor` returns
+  // ReplicatedLog::GetTimeoutFactor, which also applies to silent connections.
+  PaxosTransport(Node& node, std::function<void(const std::string&)> on_refused,
+                 std::function<int64_t()> get_timeout_factor)
+      : node_(node),
+        on_refused_(std::move(on_refused)),
+        get_timeout_factor_(std::move(get_timeout_factor)) {}
 
   void SendMessage(const std::string& address, std::string message) override;
 
@@ -38,6 +42,7 @@ class PaxosTransport final : public paxos::Transport {
 
   Node& node_;
   std::function<void(const std::string&)> on_refused_;
+  std::function<int64_t()> get_timeout_factor_;
   std::map<std::string, Peer> peers_;
 };
 

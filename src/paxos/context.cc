@@ -65,6 +65,13 @@ std::string Context::EncodeMessage(Message message) const {
   return message.SerializeAsString();
 }
 
+void Context::ReportFalseTimeout() {
+  backoff.RecordFalseTimeout();
+  Message message;
+  message.mutable_false_timeout();
+  for (const std::string& address : ListPeers()) SendMessage(address, message);
+}
+
 void Context::DeferCallback(Callback callback) {
   deferred_callbacks_.push_back(std::move(callback));
   defer_timer_.StartIfIdle(Duration::zero(), [this] {

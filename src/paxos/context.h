@@ -8,6 +8,7 @@
 #include "paxos/log_store.h"
 #include "paxos/messages.pb.h"
 #include "paxos/replicated_log.h"
+#include "paxos/timeout_backoff.h"
 
 namespace petal::paxos {
 
@@ -41,7 +42,9 @@ struct Context {
   // Never 0.
   uint64_t GenerateNonce() const { return loop.GetRandom() | 1; }
   uint64_t ToTicks(Duration duration) const;
-  uint64_t GetTimeoutTicks() const { return ToTicks(options.election_timeout); }
+  uint64_t GetTimeoutTicks() const {
+    return ToTicks(options.election_timeout) * backoff.GetFactor();
+  }
   // A leader's loop iterations grow with the state, so this much of its silence does not count.
   uint64_t GetBusyLeaderTicks() const {
     return kBusyTimePerStateByte * snapshot_bytes / options.heartbeat_interval;
@@ -55,6 +58,8 @@ struct Context {
   // As SendMessage, through the member at `relay_address`. Before 0.5.0, that member drops it.
   void SendRelayedMessage(const std::string& relay_address, const std::string& address,
                           Message message) const;
+  // Tells every member, and `backoff`, that this one has lost its role to a timeout.
+  void ReportFalseTimeout();
   // Runs `callback` from the event loop. Callbacks keep their order.
   void DeferCallback(Callback callback);
   void DeferStatus(StatusCallback callback, Status status);
@@ -64,6 +69,7 @@ struct Context {
   Transport& transport;
   const LogOptions options;
   LogStore store;
+  TimeoutBackoff backoff{ToTicks(options.election_timeout)};
   // The configuration that governs the slot after the chosen slot. Written by the Learner.
   Configuration configuration;
   // The size of the latest snapshot.

@@ -35,8 +35,14 @@ void Election::RestartTimeout() {
 }
 
 void Election::HandleHigherBallot() {
+  // Candidates that start together displace each other without any timeout.
+  const bool has_timed_out =
+      (candidate_ || (context_.is_leading && !leader_.IsTransferring())) &&
+      context_.loop.GetTime() - candidacy_time_ > context_.options.election_timeout / 2;
+  leader_.Stop();
   leader_address_.clear();
   RestartTimeout();
+  if (has_timed_out) context_.ReportFalseTimeout();
 }
 
 void Election::HandlePeerExit(const std::string& address) {
@@ -48,6 +54,7 @@ void Election::HandlePeerExit(const std::string& address) {
 
 void Election::HandleTick() {
   if (context_.is_leading) return RestartTimeout();
+  if (!leader_address_.empty()) context_.backoff.RecordSilence(leader_silent_ticks_);
   if (!leader_address_.empty() && ignored_ticks_ > 0) {
     if (--ignored_ticks_ + kSuspicionTicks <= context_.GetBusyLeaderTicks())
       context_.SendMessage(leader_address_, {});
@@ -92,8 +99,10 @@ void Election::Advance() {
 
 void Election::StartPreVote() {
   if (candidate_) ++failed_candidacy_count_;
+  const uint64_t expired_nonce = pre_vote_nonce_;
   RestartTimeout();
-  pre_vote_nonce_ = context_.GenerateNonce();
+  if (expired_nonce == 0) first_pre_vote_nonce_ = context_.GenerateNonce();
+  pre_vote_nonce_ = expired_nonce == 0 ? first_pre_vote_nonce_ : expired_nonce + 1;
   granting_addresses_.clear();
   SendPreVotes();
 }
@@ -116,7 +125,7 @@ void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
   // so only once, since the other member may be unable to win.
   if (pre_vote_nonce_ != 0 && header.address() < context_.options.address &&
       !std::exchange(has_yielded_, true)) {
-    pre_vote_nonce_ = context_.GenerateNonce();
+    first_pre_vote_nonce_ = pre_vote_nonce_ = context_.GenerateNonce();
     granting_addresses_.clear();
   }
   Message reply;
@@ -126,6 +135,11 @@ void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
 
 void Election::HandlePreVoteGrant(const Header& header, const PreVoteGrant& grant) {
   if (grant.nonce() == pre_vote_nonce_) granting_addresses_.insert(header.address());
+  // The round trip has outlasted a whole pre-vote, so none can succeed at this timeout.
+  if (grant.nonce() >= first_pre_vote_nonce_ && grant.nonce() + 1 < pre_vote_nonce_) {
+    first_pre_vote_nonce_ = pre_vote_nonce_;
+    context_.ReportFalseTimeout();
+  }
 }
 
 void Election::HandleTakeOver(const Header& header) {
@@ -135,7 +149,9 @@ void Election::HandleTakeOver(const Header& header) {
 }
 
 void Election::StartCandidacy() {
-  HandleHigherBallot();
+  leader_address_.clear();
+  RestartTimeout();
+  candidacy_time_ = context_.loop.GetTime();
   remaining_ticks_ <<= std::min(failed_candidacy_count_, kMaxBackoffExponent);
   candidate_.emplace(context_);
 }

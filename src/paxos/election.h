@@ -26,6 +26,7 @@ class Election {
   // Hands a candidacy that has won to the Leader.
   void Advance();
 
+  // Ends any leadership or candidacy.
   void HandleHigherBallot();
   void HandlePreVote(const Header& header, const PreVote& pre_vote);
   void HandlePreVoteGrant(const Header& header, const PreVoteGrant& grant);
@@ -57,9 +58,13 @@ class Election {
 
   // 0 outside a pre-vote.
   uint64_t pre_vote_nonce_ = 0;
+  // Consecutive pre-votes have consecutive nonces, from this one on.
+  uint64_t first_pre_vote_nonce_ = 0;
   std::set<std::string> granting_addresses_;
   bool has_yielded_ = false;
   std::optional<Candidate> candidate_;
+  // The start of the latest candidacy.
+  Time candidacy_time_;
 };
 
 }  // namespace petal::paxos

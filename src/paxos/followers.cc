@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "paxos/vote_history.h"
 
@@ -72,13 +73,18 @@ const Followers::Follower* Followers::FindReachable(const std::string& address) 
   return is_reachable ? &found->second : nullptr;
 }
 
+uint64_t Followers::GetQuorumSilence() const {
+  std::vector<uint64_t> silences = {0};
+  for (const auto& [address, follower] : followers_) {
+    if (context_.FindVoter(address) != nullptr) silences.push_back(follower.ticks_since_vote);
+  }
+  std::ranges::sort(silences);
+  return silences.at(context_.GetQuorumSize() - 1);
+}
+
 bool Followers::HasQuorum() const {
   // All followers take their snapshots at the same slot. Only progress needs a leader to step down.
-  const uint64_t max_ticks = context_.GetTimeoutTicks() + 4 * context_.GetBusyLeaderTicks();
-  const size_t count = std::ranges::count_if(followers_, [&](const auto& item) {
-    return context_.FindVoter(item.first) != nullptr && item.second.ticks_since_vote <= max_ticks;
-  });
-  return count + 1 >= context_.GetQuorumSize();
+  return GetQuorumSilence() <= context_.GetTimeoutTicks() + 4 * context_.GetBusyLeaderTicks();
 }
 
 bool Followers::IsConfirmed(uint64_t sequence) const {

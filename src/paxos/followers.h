@@ -42,6 +42,8 @@ class Followers {
 
   // Returns null unless the member at `address` replied within the election timeout.
   const Follower* FindReachable(const std::string& address) const;
+  // Returns the shortest time, in ticks, within which a quorum has voted.
+  uint64_t GetQuorumSilence() const;
   // Whether a quorum voted within the election timeout.
   bool HasQuorum() const;
   // Whether a quorum still held the leader's ballot on receiving Accept `sequence` or a later one.

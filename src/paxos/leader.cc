@@ -331,8 +331,10 @@ void Leader::HandleTick() {
   followers_.HandleTick();
   if (!followers_.HasQuorum()) {
     MarkCovered("paxos.leader_lost_quorum");
-    return Stop();
+    Stop();
+    return context_.ReportFalseTimeout();
   }
+  context_.backoff.RecordSilence(followers_.GetQuorumSilence());
   for (Proposal& proposal : proposals_) ++proposal.age_ticks;
   if (IsStalledByOwnStorage()) {
     MarkCovered("paxos.leader_storage_hangs");

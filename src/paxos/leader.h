@@ -30,6 +30,7 @@ class Leader {
   void Stop();
   // Whether the barrier is chosen, so that the state machine has been told of the leadership.
   bool IsReady() const { return is_ready_; }
+  bool IsTransferring() const { return transfer_ticks_ != 0; }
   const Followers& GetFollowers() const { return followers_; }
   uint64_t GetProofSequence() const { return proof_sequence_; }
 

@@ -145,10 +145,7 @@ void Member::ObserveHeader(const Header& header) {
                  header.address(), context_.options.address);
     TakeNewIdentity();
   }
-  if (RaisePromise(context_, header.promised())) {
-    leader_.Stop();
-    election_.HandleHigherBallot();
-  }
+  if (RaisePromise(context_, header.promised())) election_.HandleHigherBallot();
   election_.ObservePeer(header);
   if (header.is_leader() && !context_.is_leading) {
     learner_.ChooseAcceptedEntries(header.promised(), header.chosen_slot());
@@ -184,6 +181,8 @@ void Member::DispatchGroupMessage(const Message& message) {
       return election_.HandlePreVoteGrant(header, message.pre_vote_grant());
     case Message::kTakeOver:
       return election_.HandleTakeOver(header);
+    case Message::kFalseTimeout:
+      return context_.backoff.RecordFalseTimeout();
     case Message::kPrepare:
       if (message.prepare().ballot() == context_.GetPromised()) election_.RestartTimeout();
       return HandlePrepare(context_, header, message.prepare());

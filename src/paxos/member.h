@@ -40,6 +40,9 @@ class Member final : public ReplicatedLog {
     return IsLeader() && leader_.GetFollowers().HaveAllAccepted(context_.GetChosenSlot());
   }
   size_t GetVoterCount() const override { return context_.configuration.voters_size(); }
+  int64_t GetTimeoutFactor() const override {
+    return static_cast<int64_t>(context_.backoff.GetFactor());
+  }
   bool IsLeader() const override { return leader_.IsReady(); }
   bool IsVoter() const override { return context_.IsVoter(); }
   std::string GetLeaderAddress() const override;

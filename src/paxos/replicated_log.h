@@ -130,6 +130,8 @@ class ReplicatedLog {
   // Whether this member leads, and every other voter has stored the last chosen value.
   virtual bool IsStoredOnAllVoters() const = 0;
   virtual size_t GetVoterCount() const = 0;
+  // Multiplies election_timeout. It exceeds 1 while members have been taken for failed repeatedly.
+  virtual int64_t GetTimeoutFactor() const = 0;
 
   // A leader that has not heard from a majority for an election timeout steps down.
   virtual bool IsLeader() const = 0;

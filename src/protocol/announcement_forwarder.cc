@@ -53,7 +53,12 @@ void AnnouncementForwarder::SendRound() {
            channel->GetQueuedBytes() > kMiB;
   });
   const bool has_leader = !callbacks_.get_leader_name().empty();
-  for (size_t count = 0; count < std::min(channels.size(), kMaxChannelsPerRound); ++count) {
+  // In a large cluster without a leader, every node repeats the entries of dozens of servers.
+  const size_t channel_count =
+      channels.size() <= kMaxChannelsPerRound
+          ? channels.size()
+          : kMaxChannelsPerRound / std::min(servers.size(), kMaxServersPerChannel);
+  for (size_t count = 0; count < channel_count; ++count) {
     Channel& channel = *channels[next_channel_index_++ % channels.size()];
     if (has_leader && IsLeaderChannel(channel)) {
       SendServers(channel, servers_for_leader_.ListServers(), /*is_call=*/true);

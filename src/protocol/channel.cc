@@ -334,11 +334,16 @@ void Channel::OnClosed(const Status& status) {
 }
 
 Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel, Duration timeout) {
+  return CloseWhenSilent(loop, std::move(channel), [timeout] { return timeout; });
+}
+
+Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel,
+                       std::function<Duration()> get_timeout) {
   while (channel->IsOpen()) {
     const Time start_time = loop.GetTime();
-    co_await Sleep(loop, timeout);
+    co_await Sleep(loop, get_timeout());
     if (channel->GetLastReceiveTime() > start_time) continue;
-    const CallResult result = co_await channel->Call(MakePing(), timeout);
+    const CallResult result = co_await channel->Call(MakePing(), get_timeout());
     if (!result.ok() && channel->GetLastReceiveTime() <= start_time) {
       channel->Close(absl::UnavailableError("the server stopped answering; check `petal status`"));
     }

@@ -276,6 +276,9 @@ class Responder {
 // Pings the peer whenever it has been silent for `timeout`, and closes `channel` if it stays silent
 // for as long again. Run it beside a call whose duration has no useful bound.
 Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel, Duration timeout);
+// The same with a timeout that may change.
+Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel,
+                       std::function<Duration()> get_timeout);
 
 inline pb::Request MakePing(size_t padding_bytes = 0) {
   pb::Request request;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kMinTimeout = 100ms;
 constexpr Duration kMaxTimeout = 2s;
+// A claim of leadership that misses its round ends a later one.
+constexpr Duration kLateAnswerTimeout = 10s;
 // A silent connection is replaced after a time that doubles from the first to the second of these,
 // with a random extra so that the connections in a server's queue do not all expire together.
 constexpr Duration kMinSilenceTimeout = 500ms;
@@ -29,7 +31,6 @@ struct LeaderFinder::Search {
   size_t majority_count = 0;
   size_t pending_count = 0;
   size_t answer_count = 0;
-  size_t timeout_count = 0;
   std::shared_ptr<Channel> leader;
   std::string leader_address;
   // A follower, and the leader that it names.
@@ -78,12 +79,16 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
 void LeaderFinder::HandleAnnouncement(Channel& channel, const std::string& address) {
   MarkCovered("leader_finder.announcement");
   // The search need not wait for the timeout of a silent former leader.
-  if (const std::shared_ptr<Search> search = search_.lock(); search && !search->leader) {
-    search->leader = channel.shared_from_this();
-    search->leader_address = address;
-    search->done.GetSetter()(true);
-  }
+  EndSearch(channel, address);
   on_announcement_(address);
+}
+
+void LeaderFinder::EndSearch(Channel& leader, const std::string& address) {
+  const std::shared_ptr<Search> search = search_.lock();
+  if (!search || search->leader) return;
+  search->leader = leader.shared_from_this();
+  search->leader_address = address;
+  search->done.GetSetter()(true);
 }
 
 pb::Request LeaderFinder::BuildQuestion() const {
@@ -161,11 +166,13 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
   Channel* channel = GetChannel(address, relay_address).get();
   ++round->pending_count;
   channel->Call(
-      BuildQuestion(), timeout_,
-      [weak_search = std::weak_ptr(round), channel, address,
-       &node = node_](const CallResult& result) {
-        if (result.ok()) node.revocations.Add(result->leader_hint().revoked_serials());
+      BuildQuestion(), kLateAnswerTimeout,
+      [this, weak_search = std::weak_ptr(round), channel, address](const CallResult& result) {
+        if (result.ok()) node_.revocations.Add(result->leader_hint().revoked_serials());
         const std::shared_ptr<Search> search = weak_search.lock();
+        if (result.ok() && result->leader_hint().is_leader() && search != search_.lock() &&
+            channel->IsOpen())
+          EndSearch(*channel, address);
         if (!search) return;
         if (result.ok()) {
           ++search->answer_count;
@@ -178,8 +185,6 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
             search->follower_address = address;
             search->hinted_address = hint.leader_address();
           }
-        } else if (absl::IsDeadlineExceeded(result.status())) {
-          ++search->timeout_count;
         } else if (absl::IsUnauthenticated(channel->GetCloseReason())) {
           search->refusal = absl::UnauthenticatedError(fmt::format(
               "cannot use metadata server {}: {}", address, GetMessage(channel->GetCloseReason())));
@@ -197,6 +202,7 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   search->on_server = on_server_;
   search->majority_count = addresses_.size() / 2 + 1;
   for (const std::string& address : addresses_) AskServer(search, address, "");
+  search->done.SetAfter(timeout_, false);
   if (!offered_tunnel_) co_await search->done;
   // Another member may know that the credential of the one that claims to lead is revoked.
   if (search->leader && AsksForRevocations()) {
@@ -214,6 +220,7 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
     if (!GetChannel(search->hinted_address, "")->IsEstablished()) {
       AskServer(relayed, search->hinted_address, search->follower_address);
     }
+    relayed->done.SetAfter(timeout_, false);
     co_await relayed->done;
     if (relayed->leader) MarkCovered("leader_finder.second_round");
     search->leader = relayed->leader;
@@ -233,7 +240,7 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
     std::erase_if(connections_, [](const auto& entry) { return !entry.first.second.empty(); });
     co_return search->leader;
   }
-  if (search->timeout_count != 0)
+  if (search->pending_count != 0)
     timeout_ = std::min(node_.GetTiming().ScaleLeaderTimeout(kMaxTimeout), timeout_ * 5 / 4);
   if (search->answer_count == 0 && !search->refusal.ok()) co_return search->refusal;
   const char* remedy = 2 * static_cast<size_t>(search->answer_count) > addresses_.size()

@@ -102,6 +102,8 @@ class LeaderFinder {
                  const std::string& relay_address);
   void SetRoute(Route route);
   void HandleAnnouncement(Channel& channel, const std::string& address);
+  // Does nothing unless a call of Connect is waiting for a leader.
+  void EndSearch(Channel& leader, const std::string& address);
 
   Node& node_;
   AnnouncementCallback on_announcement_;

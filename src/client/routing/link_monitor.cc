@@ -59,7 +59,8 @@ bool LinkMonitor::CheckSilence(ServerLink& link) {
   const Duration ping_timeout = std::max(timing.suspicion_timeout / 2,
                                          std::min(kLateFactor * round_trip_, timing.probe_timeout));
   const Duration report_silence = timing.suspicion_timeout / 2 + ping_timeout;
-  link.SendPing();
+  // Otherwise a small overload would double the messages of every idle connection.
+  if (!link.HasOnlyRenewals()) link.SendPing();
   if (silence < report_silence) return true;
   delegate_.ReportSuspect({.address = link.GetAddress()});
   if (router_.IsSearching(link)) return true;

@@ -74,6 +74,7 @@ void ServerLink::Send(const IoRequest& request, ByteSpan data) {
   channel_->SendFrame(FrameType::kIoRequest, GetStructBytes(request), data);
   const IoTag& tag = request.tag;
   if (UsesDevice(tag.operation)) GetLatency(tag).RecordRequest(tag.GetSendTime());
+  if (tag.operation == IoOperation::kRenewLease) ++renewal_count_;
   if (outstanding_count_++ != 0 && abandon_time_ == Time::min()) return;
   abandon_time_ = Time::min();
   busy_time_ = node_.loop.GetTime();
@@ -103,6 +104,7 @@ void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
   --outstanding_count_;
   failure_count_ = 0;
   const auto reply = LoadStruct<IoReply>(body);
+  if (reply.tag.operation == IoOperation::kRenewLease && renewal_count_ != 0) --renewal_count_;
   const Time now = channel_->GetLastReceiveTime();
   const Duration latency = now - std::clamp(reply.tag.GetSendTime(), now - 1h, now);
   observer_.RecordRoundTrip(latency);
@@ -151,7 +153,7 @@ void ServerLink::DropConnection() {
   if (IsRelayed()) relay_end_time_ = node_.loop.GetTime();
   if (channel_) std::exchange(channel_, nullptr)->Close();
   ++connection_number_;
-  outstanding_count_ = 0;
+  outstanding_count_ = renewal_count_ = 0;
   latencies_.clear();
   backlog_.reset();
   progress_time_ = Time::min();

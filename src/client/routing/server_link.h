@@ -84,6 +84,8 @@ class ServerLink {
   // calls of this method. Such a connection is silent only because its requests are still arriving.
   bool CheckTransferProgress();
   bool HasRequests() const { return outstanding_count_ != 0; }
+  // A server answers these at once, like a ping.
+  bool HasOnlyRenewals() const { return renewal_count_ == outstanding_count_; }
   // The last connection failed, and the server has not answered since.
   bool IsFailing() const { return failure_count_ != 0; }
   // IsFailing, and that connection was reset or closed by its peer.
@@ -116,6 +118,8 @@ class ServerLink {
   bool has_pending_ping_ = false;
   uint64_t connection_number_ = 1;
   uint64_t outstanding_count_ = 0;
+  // The lease renewals among those.
+  uint64_t renewal_count_ = 0;
   // Since when outstanding_count_ has been positive.
   Time busy_time_;
   std::vector<StoreLatency> latencies_;

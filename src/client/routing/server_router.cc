@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "protocol/peer_probe.h"
+#include "protocol/routing/peer_sample.h"
 #include "protocol/routing/route_race.h"
 
 namespace petal {
@@ -21,6 +22,10 @@ constexpr size_t kBandwidthTestBytes = Channel::kMaxClientRequestSize - kKiB;
 
 bool IsUsable(const std::shared_ptr<Channel>& channel) {
   return channel && channel->IsOpen() && channel->IsEstablished();
+}
+
+bool IsLive(const ServerLink& link, Time time) {
+  return !link.IsRelayed() && link.GetAnswerTime() >= time;
 }
 
 // Returns nothing if a padded ping gets no answer within kConnectTimeout.
@@ -40,9 +45,18 @@ struct ServerRouter::Search {
 
   bool HasAnswer() const { return link.GetAnswerTime() >= start_time; }
 
+  // The pause that follows a round without a result, which ends at `now`.
+  Duration GetRoundDelay(Time now) const {
+    // Requests wait for the rounds that lead to the first report of an unreachable server.
+    if (failed_round_count != 0 && failed_round_count <= kUnreachableRoundCount) return {};
+    return std::min((now - start_time) / 4, kConnectTimeout / 2);
+  }
+
   ServerLink& link;
   const Time start_time;
   Time round_time = start_time;
+  // Of the last round that had a token of the ProbeBudget.
+  Time probe_time = start_time;
   // Consecutive rounds in which only other servers have answered.
   int failed_round_count = 0;
   ProbeConnection direct;
@@ -82,8 +96,10 @@ Task<> ServerRouter::RunSearch(ServerLink& link) {
       break;
     }
     delegate_.ReportSuspect({.address = address, .is_persistent = is_unreachable});
-    link.SendPing();
 
+    const bool may_probe = co_await WaitForProbeToken(search);
+    if (!may_probe) continue;
+    link.SendPing();
     RouteResult winner = co_await RunRound(search);
     if (!winner || search.HasAnswer() || link.CheckTransferProgress()) continue;
     if (!winner->route.IsDirect()) {
@@ -94,6 +110,24 @@ Task<> ServerRouter::RunSearch(ServerLink& link) {
     break;
   }
   searched_links_.erase(&link);
+}
+
+Task<bool> ServerRouter::WaitForProbeToken(Search& search) {
+  const Timing& timing = node_.GetTiming();
+  const Time wait_time = node_.loop.GetTime();
+  const Duration timeout =
+      timing.suspicion_timeout + timing.probe_timeout + search.GetRoundDelay(wait_time);
+  const bool has_token = co_await probe_budget_.TakeToken(search.probe_time, timeout);
+  if (has_token && !search.HasAnswer()) {
+    search.probe_time = node_.loop.GetTime();
+    co_return true;
+  }
+  if (has_token) probe_budget_.ReturnToken();
+  const Time previous_round_time = std::exchange(search.round_time, wait_time);
+  const bool has_live_link = std::ranges::any_of(
+      links_, [&](const auto& entry) { return IsLive(entry.second, previous_round_time); });
+  search.failed_round_count = has_live_link ? search.failed_round_count + 1 : 0;
+  co_return false;
 }
 
 Task<RouteResult> ServerRouter::RunRound(Search& search) {
@@ -122,15 +156,15 @@ Task<RouteResult> ServerRouter::RunRound(Search& search) {
     search.race.StartAttempt(TestServerRoute(node_, {address, relay_address}));
     co_return co_await search.race.WaitForWinner(kConnectTimeout);
   }
-  // Requests wait for the rounds that lead to the first report of an unreachable server.
-  if (search.failed_round_count == 0 || search.failed_round_count > kUnreachableRoundCount)
-    co_await Sleep(loop, std::min((loop.GetTime() - search.start_time) / 4, kConnectTimeout / 2));
+  if (const Duration delay = search.GetRoundDelay(loop.GetTime()); delay != Duration::zero())
+    co_await Sleep(loop, delay);
   co_return co_await search.race.WaitForWinner(Duration::zero());
 }
 
 void ServerRouter::UseRoute(ServerLink& link, RoutedChannel winner) {
   MarkCovered("client.replace_connection");
   link.ReplaceChannel(std::move(winner.channel), /*is_relayed=*/!winner.route.IsDirect());
+  probe_budget_.Refill();
   if (!winner.route.IsDirect()) tasks_.Spawn(RestoreDirectPath(link));
 }
 
@@ -165,13 +199,13 @@ Task<> ServerRouter::SwitchToFasterRelay(ServerLink& link, Time start_time) {
 
 Task<std::vector<ServerLink*>> ServerRouter::FindLiveLinks(std::vector<ServerLink*> candidates,
                                                            Time time) {
-  for (ServerLink* candidate : candidates) {
-    if (!candidate->IsRelayed() && !candidate->IsAbandoned()) candidate->SendPing();
-  }
+  std::vector<ServerLink*> sample = candidates;
+  std::erase_if(sample, [](ServerLink* link) { return link->IsRelayed() || link->IsAbandoned(); });
+  if (sample.size() > kPeerSampleSize)
+    sample = SelectPeerSample(node_.loop, std::move(sample), &ServerLink::GetAnswerTime);
+  for (ServerLink* link : sample) link->SendPing();
   co_await Sleep(node_.loop, node_.GetTiming().suspicion_timeout);
-  std::erase_if(candidates, [&](const ServerLink* candidate) {
-    return candidate->IsRelayed() || candidate->GetAnswerTime() < time;
-  });
+  std::erase_if(candidates, [time](const ServerLink* link) { return !IsLive(*link, time); });
   co_return candidates;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/routing/probe_budget.h"
 #include "client/routing/server_link.h"
 #include "client/routing/suspicion.h"
 #include "protocol/routing/route.h"
@@ -41,13 +42,16 @@ class ServerRouter {
   struct Search;
 
   Task<> RunSearch(ServerLink& link);
+  // Returns false, after the duration of a round, if `search` may not probe yet. It then counts the
+  // round by the answers that the other links have received.
+  Task<bool> WaitForProbeToken(Search& search);
   // Starts attempts on the routes that may work, and waits briefly for those and the earlier ones.
   Task<RouteResult> RunRound(Search& search);
   void UseRoute(ServerLink& link, RoutedChannel winner);
   // Runs beside a search since `start_time` whose connection still transfers data. A relay is no
   // faster if the bottleneck is the gateway's or the server's own link, so `link` is then kept.
   Task<> SwitchToFasterRelay(ServerLink& link, Time start_time);
-  // Pings the links in `candidates`, and returns the direct ones that have answered since `time`.
+  // Pings a sample of `candidates`, and returns the direct ones that have answered since `time`.
   Task<std::vector<ServerLink*>> FindLiveLinks(std::vector<ServerLink*> candidates, Time time);
   // Prefers the neighbours of `link`, which relay to it without asking the leader.
   Task<std::vector<ServerLink*>> FindRelays(ServerLink& link, Time time);
@@ -59,6 +63,7 @@ class ServerRouter {
   Delegate& delegate_;
   std::map<std::string, ServerLink>& links_;
   std::set<const ServerLink*> searched_links_;
+  ProbeBudget probe_budget_{node_.loop};
   TaskScope tasks_;
 };
 

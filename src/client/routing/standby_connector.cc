@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/routing/peer_sample.h"
+
 namespace petal {
 namespace {
 
@@ -87,20 +89,36 @@ Task<> StandbyConnector::ContactNeededServers() {
     if (!is_cut_from_storage) reconnect_time_ = now;
     if (known_servers_ != nullptr && is_cut_from_storage) PingKnownServers();
     if (known_servers_ != nullptr && may_need_other_server) ContactPossibleSpares();
-    const std::map<std::string, Time> previous_times = std::exchange(wait_times_, {});
-    for (const auto& [address, is_awaited] : needed_servers) {
-      const auto previous = previous_times.find(address);
-      const Time wait_time = previous == previous_times.end() ? now : previous->second;
-      if (is_awaited) wait_times_[address] = wait_time;
-      ServerLink& link = context_.GetLink(address);
-      // LinkMonitor watches a link with requests.
-      if (link.HasRequests() && !link.IsAbandoned()) continue;
+    PingNeededServers(needed_servers, ping_time);
+  }
+}
+
+void StandbyConnector::PingNeededServers(const std::map<std::string, bool>& servers,
+                                         Time ping_time) {
+  const Time now = context_.GetLoop().GetTime();
+  // After the loss of a rack nearly every server is needed, so the connected ones take turns.
+  const size_t group_count = DivideRoundingUp(servers.size(), kPeerSampleSize);
+  size_t position = round_count_++;
+  const std::map<std::string, Time> previous_times = std::exchange(wait_times_, {});
+  const std::set<std::string> previous_skipped = std::exchange(skipped_servers_, {});
+  for (const auto& [address, is_awaited] : servers) {
+    const bool has_turn = position++ % group_count == 0;
+    const auto previous = previous_times.find(address);
+    const Time wait_time = previous == previous_times.end() ? now : previous->second;
+    if (is_awaited) wait_times_[address] = wait_time;
+    ServerLink& link = context_.GetLink(address);
+    // LinkMonitor watches a link with requests.
+    if (link.HasRequests() && !link.IsAbandoned()) continue;
+    if (has_turn || !link.GetChannel()) {
       link.SendPing();
-      const bool is_queued = link.GetChannel() && link.GetChannel()->IsHandshaking() &&
-                             now - wait_time < kHandshakeTimeout;
-      if (is_awaited && wait_time != now && link.GetAnswerTime() < ping_time && !is_queued)
-        link.StartPathSearch();
+    } else {
+      skipped_servers_.insert(address);
     }
+    const bool is_queued = link.GetChannel() && link.GetChannel()->IsHandshaking() &&
+                           now - wait_time < kHandshakeTimeout;
+    if (is_awaited && wait_time != now && link.GetAnswerTime() < ping_time && !is_queued &&
+        !previous_skipped.contains(address))
+      link.StartPathSearch();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "client/disk_session.h"
@@ -25,6 +26,9 @@ class StandbyConnector {
 
  private:
   Task<> ContactNeededServers();
+  // `servers` maps each address to whether requests wait for it. `ping_time` is that of the
+  // previous call.
+  void PingNeededServers(const std::map<std::string, bool>& servers, Time ping_time);
   // The servers to which the gateway is connected may all lack a path to the leader.
   void ContactKnownServer();
   // A server that is cut from the leader can be a spare only while a gateway carries its tunnel.
@@ -37,12 +41,15 @@ class StandbyConnector {
   std::map<DiskId, DiskSession>& sessions_;
   ServerAddressCache* const known_servers_;
   size_t next_server_index_ = 0;
+  size_t round_count_ = 0;
   uint32_t sample_size_ = 0;
   Time sample_expiry_time_;
   // When PingKnownServers last replaced the silent connections, or began to run.
   Time reconnect_time_;
   // Since when each server has been awaited.
   std::map<std::string, Time> wait_times_;
+  // The needed servers that had no turn in the last round.
+  std::set<std::string> skipped_servers_;
   TaskScope tasks_;
 };
 

@@ -1,30 +1,21 @@
 #include "protocol/routing/proxy_search.h"
 
-#include <algorithm>
+#include <utility>
+
+#include "protocol/routing/peer_sample.h"
 
 namespace petal {
-namespace {
-
-constexpr size_t kMaxQueryCount = 8;
-
-}  // namespace
 
 Future<std::optional<Route>> FindTunnelProxy(Node& node, ChannelList peers,
                                              const pb::FindPath& query, Duration timeout) {
   std::erase_if(peers, [](const std::shared_ptr<Channel>& peer) { return !peer->IsOpen(); });
-  // Half are the peers last heard from, because the partition may have cut most of the others.
-  std::ranges::stable_sort(peers, std::greater(), &Channel::GetLastReceiveTime);
-  const size_t query_count = std::min(peers.size(), kMaxQueryCount);
-  for (size_t index = kMaxQueryCount / 2; index < query_count; ++index) {
-    std::swap(peers[index], peers[index + node.loop.GetRandom() % (peers.size() - index)]);
-  }
-  peers.resize(query_count);
+  peers = SelectPeerSample(node.loop, std::move(peers), &Channel::GetLastReceiveTime);
 
   Future<std::optional<Route>> route(node.loop);
   if (peers.empty()) route.GetSetter()(std::nullopt);
   pb::Request request;
   *request.mutable_find_path() = query;
-  const auto pending_count = std::make_shared<size_t>(query_count);
+  const auto pending_count = std::make_shared<size_t>(peers.size());
   for (const std::shared_ptr<Channel>& peer : peers) {
     peer->Call(request, timeout,
                [pending_count, channel = peer.get(),

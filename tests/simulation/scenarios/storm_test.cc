@@ -25,6 +25,23 @@ class StormTest : public Scenario {
     return network_.GetCounters().connection_count - earlier_count;
   }
 
+  // Counts the pings, probes and other control requests of gateway-0.
+  uint64_t CountGatewayRequestsDuring(Duration duration) {
+    uint64_t request_count = 0;
+    auto& filter = network_.GetOptions().filter_output;
+    filter = [&](const std::string& host, std::string& bytes) {
+      // A channel writes each frame's header separately.
+      if (host == GetGateway(0).GetName() && bytes.size() == sizeof(FrameHeader) &&
+          LoadStruct<FrameHeader>(AsBytes(bytes)).type == FrameType::kRequest) {
+        ++request_count;
+      }
+      return std::exchange(bytes, {});
+    };
+    simulation_.RunFor(duration);
+    filter = nullptr;
+    return request_count;
+  }
+
   // Returns at the instant at which the next leader starts.
   void PauseLeader() {
     MetadataNode& leader = *cluster_.FindLeader();
@@ -107,7 +124,8 @@ TEST_F(StormTest, PaxosConnectionWaitsBehindAQueueOfHandshakes) {
     busy_process.StartTimer(3s, [queued = channel.get()] { queued->SetReadingPaused(false); });
   });
   ASSERT_OK(listener.status());
-  PaxosTransport transport(sender, [](const std::string&) {});
+  PaxosTransport transport(
+      sender, [](const std::string&) {}, [] { return 1; });
   for (int tick = 0; tick < 80; ++tick) {
     transport.SendMessage("busy:1", "heartbeat");
     simulation_.RunFor(50ms);
@@ -220,6 +238,26 @@ TEST_F(StormTest, GatewayWhoseNetworkStallsReplacesNoConnection) {
   ASSERT_OK(WriteDisk());
 }
 
+TEST_F(StormTest, SilentRackAddsLittleTrafficWhileTheLeaderIsLate) {
+  ConnectGatewayToAllServers();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Pause();
+  for (size_t index = 0; index < kServerCount / 3; ++index) GetStorage(index).Pause();
+  size_t pending_count = 0;
+  for (int index = 0; index < 12; ++index, ++pending_count) {
+    ASSERT_TRUE(GetGateway(0).SubmitRequest(fmt::format("disk-{}", index),
+                                            {RequestKind::kWrite, 0, kDiskSize},
+                                            [&](const Status& status) {
+                                              EXPECT_TRUE(status.ok()) << status;
+                                              --pending_count;
+                                            }));
+  }
+  // Fewer than one a second for each server, which is the rate of the lease renewals.
+  EXPECT_LT(CountGatewayRequestsDuring(10s), 10 * kServerCount);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 30s));
+}
+
 TEST_F(StormTest, GatewayRelaysToManyServersAtOnce) {
   ConnectGatewayToAllServers();
   uint64_t cut_count = 0;
@@ -270,6 +308,43 @@ TEST_F(StormTest, GatewayDoesNotCountItsOwnPauseAsSilence) {
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
   ASSERT_OK(load.Stop());
   EXPECT_FALSE(HasReached("client.path_search"));
+}
+
+class SlowLeaderTest : public Scenario {
+ protected:
+  // Each leader runs for at most 1 ms at a time, and then stalls for `stall_time`.
+  void StallLeadersUntil(absl::FunctionRef<bool()> predicate, Duration stall_time,
+                         Duration timeout) {
+    const Duration end_time = simulation_.GetElapsedTime() + timeout;
+    while (!predicate() && simulation_.GetElapsedTime() < end_time) {
+      simulation_.RunFor(1ms);
+      const Duration now = simulation_.GetElapsedTime();
+      for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+        if (node.GetProcess().IsPaused()) {
+          if (now >= resume_times_[&node]) node.Start();
+        } else if (node.GetServer()->IsLeader()) {
+          node.Pause();
+          resume_times_[&node] = now + stall_time;
+        }
+      }
+    }
+  }
+
+  std::map<const MetadataNode*, Duration> resume_times_;
+};
+
+TEST_F(SlowLeaderTest, ServerIsBypassedWhileEveryLeaderStalls) {
+  constexpr Duration kStallTime = 1500ms;
+  StallLeadersUntil([] { return false; }, kStallTime, 30s);
+  GetStorage(0).Pause();
+  std::optional<Status> result;
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, kDiskSize},
+                                          [&](const Status& status) { result = status; }));
+  StallLeadersUntil([&] { return result.has_value(); }, kStallTime, 1min);
+  EXPECT_EQ(result, absl::OkStatus());
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  GetStorage(0).Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
 }
 
 class ManyGatewaysTest : public Scenario {

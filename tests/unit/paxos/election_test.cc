@@ -1,4 +1,5 @@
 #include <array>
+#include <map>
 
 #include "unit/paxos/scenario.h"
 
@@ -20,6 +21,41 @@ class ElectionTest : public Scenario {
     }
     RecordProperty("worst_failover_ms", static_cast<int>(worst / 1ms));
     return worst;
+  }
+
+  uint64_t CountLeaderships() {
+    uint64_t count = 0;
+    for (const TestNode& node : group_->nodes) count += node.state_machine->GetLeadershipCount();
+    return count;
+  }
+
+  // For `duration`, each leader runs for 100 ms at a time, and then stalls for `stall_time`.
+  void StallLeaders(Duration stall_time, Duration duration) {
+    const Duration end_time = group_->simulation.GetElapsedTime() + duration;
+    std::map<TestNode*, Duration> resume_times;
+    while (group_->simulation.GetElapsedTime() < end_time) {
+      RunFor(100ms);
+      const Duration now = group_->simulation.GetElapsedTime();
+      for (TestNode& node : group_->nodes) {
+        if (node.process.IsPaused()) {
+          if (now >= resume_times[&node]) node.process.Resume();
+        } else if (node.IsLeader()) {
+          node.process.Pause();
+          resume_times[&node] = now + stall_time;
+        }
+      }
+    }
+    for (TestNode& node : group_->nodes) node.process.Resume();
+  }
+
+  // Returns the time until another member leads, and resumes the former leader.
+  Duration MeasureFailoverAtPause() {
+    TestNode& leader = *group_->FindLeader();
+    leader.process.Pause();
+    const Duration time = MeasureTimeUntil([&] { return group_->FindLeader() != nullptr; });
+    leader.process.Resume();
+    EXPECT_TRUE(WaitForConvergence());
+    return time;
   }
 
   void ExpectUnchangedLeadership(uint64_t leadership_count) {
@@ -133,6 +169,59 @@ TEST_F(ElectionTest, ElectsWithStorageSlowerThanTheElectionTimeout) {
   GetLeader().Crash();
   ASSERT_TRUE(WaitForConvergence());
   EXPECT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+}
+
+TEST_F(ElectionTest, ElectionsEndWhileEveryLeaderStalls) {
+  StartGroup(5);
+  StallLeaders(/*stall_time=*/2s, /*duration=*/20s);
+  const uint64_t leadership_count = CountLeaderships();
+  EXPECT_LE(leadership_count, 10);
+  StallLeaders(/*stall_time=*/2s, /*duration=*/2min);
+  EXPECT_EQ(CountLeaderships(), leadership_count);
+}
+
+TEST_F(ElectionTest, LeaderStaysWhileAllFollowersStall) {
+  StartGroup(5);
+  const auto stall_followers = [&](int stall_count) {
+    for (int index = 0; index < stall_count; ++index) {
+      for (TestNode& node : group_->nodes) {
+        if (!node.IsLeader()) node.process.Pause();
+      }
+      RunFor(2s);
+      for (TestNode& node : group_->nodes) node.process.Resume();
+      RunFor(1s);
+    }
+  };
+  stall_followers(20);
+  const uint64_t leadership_count = CountLeaderships();
+  stall_followers(40);
+  EXPECT_EQ(CountLeaderships(), leadership_count);
+  EXPECT_NE(group_->FindLeader(), nullptr);
+}
+
+TEST_F(ElectionTest, ElectsWithRoundTripsLongerThanTheElectionTimeout) {
+  StartGroup(5);
+  group_->faults = {.min_delay = 1s, .max_delay = 1200ms};
+  GetLeader().Crash();
+  ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }, 1min));
+  EXPECT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+}
+
+TEST_F(ElectionTest, FailoverIsFastAgainAfterAnOverload) {
+  StartGroup(5);
+  StallLeaders(/*stall_time=*/2s, /*duration=*/20s);
+  ASSERT_GT(GetLeader().log->GetTimeoutFactor(), 1);
+  RunFor(22s);
+  EXPECT_LT(MeasureFailoverAtPause(), 750ms);
+}
+
+TEST_F(ElectionTest, PausedLeaderDoesNotDelayTheNextFailover) {
+  StartGroup(5);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_LT(MeasureFailoverAtPause(), 750ms);
+    EXPECT_LT(MeasureFailoverAtPause(), 750ms);
+    RunFor(11s);
+  }
 }
 
 TEST_F(ElectionTest, PhaseOneMayTakeLongerThanTheElectionTimeout) {
