@@ -1,25 +1,49 @@
 # An abandoned write destroyed the last intact copy of a block
 
-**Found by** an independent test.
+**Found by** an independent tester (a model).
 
-**Symptom.** A block has undetected damage on replica B. A write of it reaches only A, and then A and the gateway crash. The next owner
+**Symptom.** A block has undetected damage on replica B. A write or trim of it reaches only A, and then A and the gateway crash. The next owner
 continues on B without that write. When A returned, its sync replaced the block by B's damaged record, and the block was lost.
+
+**Rule.** A store never reuses the data that a write has replaced while an owner may abandon that write. When space runs out, writes wait.
 
 | option | verdict |
 |---|---|
-| Adopt A's newer block. | A wrong answer if B's copy was read after the takeover, and damaged only later. |
+| Adopt A's newer block. | A wrong answer if B's copy was read after the takeover, and damaged only later. To exclude that, B would have to log its reads until A returns. |
 | Write an undo record with each write. | Doubles the written data. |
-| **Keep the replaced location until the write is acknowledged.** | Chosen. The store is copy-on-write, so this writes nothing more. |
+| Keep up to 8,192 replaced locations as a hint, and reuse them on a full device. | The first fix. Each limit of the hint was a case of the loss: large trims, over 32 MiB in flight, a full device, an unlogged release, checkpoints that omitted the list. |
+| The owner splits trims and limits the bytes in flight. | Makes that bound true, but a trim then takes time by its length, and the other cases remain. |
+| **Make the list a part of the logged state, without a limit on its content.** | Chosen. The store is copy-on-write, so no more data is written. |
 
-**Fix.** Each replica keeps up to 8,192 locations that its writes and trims above the watermark have freed, until the watermark passes them or its sync ends.
-Replay finds them again, and checkpoints restate them. The repair of a damaged record searches these blocks by checksum, in its own store and in
-the other replicas, so an expelled replica can supply one too.
+## How it works
 
-**Still open.** The same three faults lose the block in these cases:
+- A flag in the log record says that a write keeps what it replaces, so the logs of earlier releases replay as before. The flag needs
+  feature level 3: during a rolling upgrade, a server behaves like 0.5.0.
+- Only log records change the list, and every checkpoint restates it. Replay therefore rebuilds it exactly, and recovery treats its
+  locations as used. A release without a later write is an ordinary update of the replica's watermark.
+- Each entry has its checksum. The repair of a damaged record asks its own store and the other replicas, expelled ones too, for that checksum.
+- The writes of a run that a takeover has cut short keep their data until the sync ends.
 
-- A device without any other free block reuses these locations.
-- The list omits a trim of over 32 MiB in one segment, and the blocks beyond 32 MiB of a segment's unacknowledged requests.
-- The release after a trim or a large write is not logged. After a restart, its outdated entry can displace another replica's entry for the same location.
-- A checkpoint omits it on a device below format version 3, or whose log has overflowed. A restart then loses it, if that checkpoint followed the write.
+Three more cases of the same loss had not been listed: a spare or a syncing replica kept nothing; a clone's trim kept nothing; and the
+deletion of a snapshot freed data that only the abandoned write hid. The tester's random schedules found the last one.
 
-**Tests.** `AbandonedOverwriteTest`, `ReplacedBlocksTest`.
+## Waiting without a deadlock
+
+A write holds space on one store until another has taken it, so two nearly full stores can wait for each other.
+
+| step | result |
+|---|---|
+| Only wait. | Not run: each of two stores can give its last blocks to a write that the other lacks. |
+| A store keeps its last 64 blocks for writes that all stores with lower identifiers have. | `GrantedSpaceTest` deadlocked: the spares' new data took those blocks for good. |
+| Apply that order earlier, to every write. | It still deadlocked, and writes to holes took a second round trip. |
+| **Order only overwrites, and count kept blocks against the capacity for new data.** | Chosen. A store defers an overwrite that is out of order, or not its segment's oldest, once it would keep over a quarter of its remaining space. |
+
+A store that is short of space, or has trimmed a stripe, asks the owner for the watermark; otherwise the release would wait for the next lease renewal.
+
+A sync that reverts a large trim needs as much space as the replica keeps. If that is missing, the replica first reads those blocks from a current
+replica, which restores its damaged ones, and then frees them. Damage after that read hits the only current copy of a block.
+The first version hung here, because the waiting sync held the device's repair turn, which that restoration needs.
+
+One wait remains, in [known issues](../../docs/known-issues.md): the unacknowledged writes of a dead gateway can hold the last blocks of a device.
+
+**Tests.** `AbandonedOverwriteTest`, `FullDeviceOverwriteTest`, `ReplacedBlocksTest`, `RandomReplacedBlocksTest`.

@@ -121,6 +121,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     if (!defragmenter_)
       defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
+  void EnableReplacedBlocks() override { keeps_replaced_blocks_ = true; }
   void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
     return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
@@ -173,10 +174,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(
-        space_.AdmitRecords(segment, blocks, {stamp.layer, stamp.layer + 1}, {count, count}));
-    BeginRecord(record_, RecordType::kWrite, segment);
-    AppendStamp(record_, stamp);
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(segment, blocks, {stamp.layer, stamp.layer + 1},
+                                              {count, count}, IsDeferrable(&stamp)));
+    BeginWriteRecord(RecordType::kWrite, segment, stamp);
     AppendValues(record_, blocks);
     const std::span<const Location> locations = StoreData(segment, first_block, data);
     for (uint64_t i = 0; i < count; ++i) {
@@ -191,9 +191,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(space_.AdmitZero(segment, blocks, stamp.layer));
-    BeginRecord(record_, RecordType::kZero, segment);
-    AppendStamp(record_, stamp);
+    PETAL_RETURN_IF_ERROR(space_.AdmitZero(segment, blocks, stamp.layer, IsDeferrable(&stamp)));
+    BeginWriteRecord(RecordType::kZero, segment, stamp);
     AppendValues(record_, blocks);
     CommitRequest(segment, 0);
     return absl::OkStatus();
@@ -241,8 +240,11 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
 
   void SetLayers(SegmentId segment, const LayerSet& layers) override {
     if (layers != GetLayers(segment)) collector_.StartCollection(segment);
-    BeginRecord(record_, RecordType::kSetLayers, segment);
+    const ReplacedBlocks hiding = state_.GetReplica(segment).replaced_blocks.CopyHidingWrites();
+    BeginRecord(record_, RecordType::kSetLayers, segment,
+                hiding.IsEmpty() ? 0 : RecordHeader::kKeepsReplacedFlag);
     AppendLayers(record_, layers);
+    if (!hiding.IsEmpty()) hiding.Encode(record_);
     CommitRecord();
   }
 
@@ -270,16 +272,23 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     blockstore::ReadReplacedRecords(reader_, segment, state_.GetReplica(segment),
                                     std::move(damaged), std::move(on_done));
   }
-  void ReleaseReplacedBlocks(SegmentId segment, Version watermark) override {
-    const Replica& replica = state_.GetReplica(segment);
-    const auto& entries = replica.replaced_blocks.GetEntries();
-    const size_t former_count = entries.size();
-    // A few overwritten blocks can wait for the next write, whose release a replay repeats.
-    const bool ends_with_trim =
-        !replica.changes.empty() && replica.changes.back().kind == ChangeKind::kZero;
-    if (former_count <= (ends_with_trim ? 0 : FreeSpaceMap::kMaxRunLength)) return;
-    state_.ReleaseReplacedBlocks(segment, watermark, space_.GetFreeQueue());
-    if (entries.size() < former_count) discarder_.HandleMutation();
+  uint64_t GetKeptBlockCount() const override { return state_.GetKeptBlockCount(); }
+  uint64_t GetKeptBlockCount(SegmentId segment) const override {
+    return state_.GetReplica(segment).replaced_blocks.GetEntries().size();
+  }
+  bool NeedsKeptBlocks() const override { return space_.NeedsKeptBlocks(); }
+  std::vector<BlockRange> ListReplacedRanges(SegmentId segment, Version last) const override {
+    std::vector<BlockRange> ranges;
+    for (const auto& write : state_.GetReplica(segment).replaced_blocks.GetWrites()) {
+      if (write.version <= last) ranges.push_back(write.blocks);
+    }
+    return ranges;
+  }
+  void ReleaseReplacedBlocks(SegmentId segment, Version last) override {
+    if (GetKeptBlockCount(segment) == 0) return;
+    BeginRecord(record_, RecordType::kReleaseReplaced, segment);
+    AppendVersion(record_, last);
+    CommitRecord();
   }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
     std::vector<BlockRecord> records;
@@ -369,6 +378,19 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     CommitRecord();
   }
 
+  bool IsDeferrable(const WriteStamp* stamp) const {
+    return keeps_replaced_blocks_ && stamp != nullptr && stamp->is_deferrable;
+  }
+
+  void BeginWriteRecord(RecordType type, SegmentId segment, const WriteStamp& stamp) {
+    // A write without a watermark comes from no owner.
+    const bool keeps_replaced = keeps_replaced_blocks_ && stamp.acknowledged != Version() &&
+                                stamp.version > stamp.acknowledged;
+    if (keeps_replaced) log_.UpgradeFormat(kMaxFormatVersion);
+    BeginRecord(record_, type, segment, keeps_replaced ? RecordHeader::kKeepsReplacedFlag : 0);
+    AppendStamp(record_, stamp);
+  }
+
   // `stamp` is null for an Install.
   Status ReplaceRecords(SegmentId segment, const WriteStamp* stamp, BlockRange blocks,
                         LayerRange layers, std::span<const BlockRecord> records, ByteSpan data,
@@ -381,15 +403,15 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         std::ranges::count(records, RecordKind::kWhiteout, &BlockRecord::kind);
     PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
         segment, blocks, layers,
-        {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count}));
+        {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count},
+        IsDeferrable(stamp)));
     if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kMaxFormatVersion);
     if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
       log_.UpgradeFormat();
       flags |= kMatchLayerGroupFlag;
     }
-    BeginRecord(record_, stamp == nullptr ? RecordType::kInstall : RecordType::kWriteRecords,
-                segment);
-    if (stamp != nullptr) AppendStamp(record_, *stamp);
+    stamp == nullptr ? BeginRecord(record_, RecordType::kInstall, segment)
+                     : BeginWriteRecord(RecordType::kWriteRecords, segment, *stamp);
     AppendValues(record_, blocks, layers, flags);
     auto next_location = StoreData(segment, blocks.begin, data).begin();
     for (const BlockRecord& record : records) {
@@ -482,6 +504,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   EventLoop& loop_;
   const BlockStoreOptions options_;
   HostCounter* host_counter_ = nullptr;
+  bool keeps_replaced_blocks_ = false;
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;

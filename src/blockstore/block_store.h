@@ -131,6 +131,11 @@ class BlockStore {
   // The bytes that it has moved since the store was opened.
   virtual uint64_t GetDefragmentedBytes() const = 0;
 
+  // From now on, the store keeps the data that a write or trim replaces while a new owner may
+  // abandon that request: until progress.acknowledged reaches its version or, after a skip to
+  // another history, until the gap closes. That raises the format version.
+  virtual void EnableReplacedBlocks() = 0;
+
   // If the device has been enlarged, adds its new space in the background. Needs format version 3.
   virtual void StartGrowth() = 0;
 
@@ -173,9 +178,9 @@ class BlockStore {
   virtual uint64_t GetUsedBytes(SegmentId segment) const = 0;
 
   // Mutations. Those that return a Status change nothing on failure: ResourceExhausted means that
-  // the device is full, and Unavailable that a retry will succeed once pending work is durable, and
-  // the index is read. The others succeed on a full device too, but may create a replica only if
-  // this returns true.
+  // the device is full, and Unavailable that a retry will succeed once pending work is durable, the
+  // index is read, and replaced blocks are released. The others succeed on a full device too, but
+  // may create a replica only if this returns true.
   virtual bool HasSpaceForReplica(SegmentId segment) const = 0;
 
   // Stores whole blocks in stamp.layer. Sets progress.last and progress.acknowledged from `stamp`,
@@ -227,13 +232,20 @@ class BlockStore {
   virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
                            Tombstones tombstones, RecordsCallback on_done) = 0;
 
-  // Returns those of the ascending `damaged` records whose data an unacknowledged write has
-  // replaced in this store, as far as the device still holds it.
+  // Returns those of the ascending `damaged` records whose data the store keeps as replaced.
   virtual void ReadReplacedRecords(SegmentId segment, std::vector<BlockRecord> damaged,
                                    RecordsCallback on_done) = 0;
 
-  // The owner has acknowledged its writes up to `watermark`, so their replaced data is not needed.
-  virtual void ReleaseReplacedBlocks(SegmentId segment, Version watermark) = 0;
+  // Replaced blocks. See EnableReplacedBlocks. They do not count as used space.
+
+  virtual uint64_t GetKeptBlockCount() const = 0;
+  virtual uint64_t GetKeptBlockCount(SegmentId segment) const = 0;
+  // Returns whether mutations wait for their release, or soon may.
+  virtual bool NeedsKeptBlocks() const = 0;
+  // Returns the ranges of the writes up to `last` for which the store keeps blocks, in any order.
+  virtual std::vector<BlockRange> ListReplacedRanges(SegmentId segment, Version last) const = 0;
+  // Frees those blocks.
+  virtual void ReleaseReplacedBlocks(SegmentId segment, Version last) = 0;
 
   // Queries. They require that the index of their blocks is resident. Those that return a prefix
   // require that only of the first block, and end where the index is not resident. A resident index

@@ -1,31 +1,24 @@
 #include "blockstore/replaced_records.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/coverage.h"
 
 namespace petal::blockstore {
 namespace {
 
-// Each comparison risks a collision of checksums, so only recently written blocks are searched for.
-bool MayBeReplaced(const Replica& replica, uint64_t block) {
-  const std::vector<ReplacedBlocks::Entry>& entries = replica.replaced_blocks.GetEntries();
-  if (entries.empty()) return false;
-  auto change = std::make_reverse_iterator(std::ranges::partition_point(
-      replica.changes, [&](const Change& each) { return each.version <= entries.back().version; }));
-  for (uint64_t block_count = 0;
-       change != replica.changes.rend() && block_count < 2 * ReplacedBlocks::kMaxCount; ++change) {
-    if (!ReplacedBlocks::CoversChange(*change)) continue;
-    if (change->blocks.begin <= block && block < change->blocks.end) return true;
-    block_count += change->blocks.GetCount();
-  }
-  return false;
-}
-
-RecordSet MatchRecords(SegmentId segment, std::span<const BlockRecord> damaged, ByteSpan blocks) {
+// `blocks` is the data of `entries`. A checksum depends on the block index, so the data of another
+// block matches only after two collisions.
+RecordSet MatchRecords(SegmentId segment, std::span<const BlockRecord> damaged,
+                       std::span<const IndexEntry> entries, ByteSpan blocks) {
   RecordSet result;
   for (BlockRecord record : damaged) {
-    for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
-      const ByteSpan data = blocks.subspan(offset, kBlockSize);
-      if (ComputeDataChecksum(segment, record.block, data) != record.checksum) continue;
+    for (size_t index = 0; index < blocks.size() / kBlockSize; ++index) {
+      const ByteSpan data = blocks.subspan(index * kBlockSize, kBlockSize);
+      if (entries[index].checksum != record.checksum ||
+          ComputeDataChecksum(segment, record.block, data) != record.checksum) {
+        continue;
+      }
       MarkCovered("blockstore.replaced_block_found");
       record.kind = RecordKind::kData;
       result.records.push_back(record);
@@ -40,18 +33,21 @@ RecordSet MatchRecords(SegmentId segment, std::span<const BlockRecord> damaged, 
 
 void ReadReplacedRecords(BlockReader& reader, SegmentId segment, const Replica& replica,
                          std::vector<BlockRecord> damaged, BlockStore::RecordsCallback on_done) {
-  std::erase_if(damaged, [&](const BlockRecord& record) {
-    return record.kind != RecordKind::kDamaged || !MayBeReplaced(replica, record.block);
-  });
+  std::erase_if(damaged,
+                [](const BlockRecord& record) { return record.kind != RecordKind::kDamaged; });
+  absl::flat_hash_set<uint32_t> checksums;
+  for (const BlockRecord& record : damaged) checksums.insert(record.checksum);
+  std::vector<IndexEntry> entries;
   std::vector<Location> locations;
-  if (!damaged.empty()) {
-    for (const auto& entry : replica.replaced_blocks.GetEntries())
-      locations.push_back(entry.location);
+  for (const IndexEntry entry : replica.replaced_blocks.GetEntries()) {
+    if (!checksums.contains(entry.checksum)) continue;
+    entries.push_back(entry);
+    locations.push_back(entry.location);
   }
   reader.ReadLocations(locations,
-                       [segment, damaged = std::move(damaged), on_done = std::move(on_done)](
-                           const Status&, ByteSpan blocks) mutable {
-                         on_done(MatchRecords(segment, damaged, blocks));
+                       [segment, damaged = std::move(damaged), entries = std::move(entries),
+                        on_done = std::move(on_done)](const Status&, ByteSpan blocks) mutable {
+                         on_done(MatchRecords(segment, damaged, entries, blocks));
                        });
 }
 

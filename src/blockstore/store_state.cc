@@ -18,7 +18,9 @@ uint64_t GetReplicaImageSize(const Replica& replica) {
          (gap ? kGapSize : 0) + (gap && gap->delta_cursor != 0 ? kDeltaCursorSize : 0) +
          replica.layers.snapshots.size() * sizeof(Layer) +
          (replica.changes.empty() ? 0 : sizeof(RecordHeader)) +
-         replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
+         replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize() +
+         (replica.replaced_blocks.IsEmpty() ? 0 : sizeof(RecordHeader)) +
+         replica.replaced_blocks.GetEncodedSize();
 }
 
 std::vector<IndexRecord> ReadIndexRecords(ByteReader& reader) {
@@ -47,22 +49,8 @@ bool DependsOnDeferredWrites(RecordType type) {
          type != RecordType::kPatchLeaf;
 }
 
-// Writes without a watermark come from no owner, and a replica with a gap may hold outdated data.
-bool RetainsReplacedBlocks(const ReplicaProgress& progress) {
-  return progress.IsComplete() && progress.acknowledged != Version();
-}
-
-// Returns the blocks of the writes above the watermark, or some number from kMaxCount on.
-uint64_t CountUnacknowledgedBlocks(const Replica& replica) {
-  if (!RetainsReplacedBlocks(replica.progress)) return 0;
-  uint64_t count = 0;
-  for (size_t index = replica.changes.size(); index-- > 0;) {
-    const Change& change = replica.changes[index];
-    if (change.version <= replica.progress.acknowledged || count >= ReplacedBlocks::kMaxCount)
-      break;
-    if (change.kind == ChangeKind::kWrite) count += change.blocks.GetCount();
-  }
-  return count;
+void ReleaseAllWrites(Replica& replica, FreeQueue& freed) {
+  replica.replaced_blocks.ReleaseWrites([](Version) { return true; }, freed);
 }
 
 // A stable radix sort.
@@ -93,22 +81,24 @@ uint64_t StoreState::EstimateMemorySize() const {
   // A Leaf, and its slot in the directory.
   constexpr uint64_t kLeafMemorySize = 80;
   return EstimateLoggedMemorySize() + change_count_ * sizeof(Change) +
-         replicas_.size() * sizeof(Replica) + leaf_totals_.leaf_count * kLeafMemorySize +
-         paged_locations_.GetSize();
+         kept_block_count_ * sizeof(IndexEntry) + replicas_.size() * sizeof(Replica) +
+         leaf_totals_.leaf_count * kLeafMemorySize + paged_locations_.GetSize();
 }
 
 void StoreState::ApplyLocationChanges(ByteSpan record, FreeQueue& freed) {
   ByteReader reader(record);
-  ReadLocationChanges(reader.Read<RecordHeader>().type, reader, freed);
+  ReplacedBlocks replaced;
+  ReadLocationChanges(reader.Read<RecordHeader>().type, reader, freed, replaced);
 }
 
-void StoreState::ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed) {
+void StoreState::ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed,
+                                     ReplacedBlocks& replaced) {
   if (type == RecordType::kStoreLeaves) {
     reader.ReadBytes(reader.Read<uint32_t>() * sizeof(IndexRecord));
   } else if (type != RecordType::kPatchLeaf && type != RecordType::kFreeOrphans) {
     return;
   }
-  paged_locations_.ApplyChanges(reader, freed);
+  paged_locations_.ApplyChanges(reader, freed, replaced);
 }
 
 bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
@@ -120,78 +110,28 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   }
   if (header.type == RecordType::kLocationsImage)
     return paged_locations_.DecodeChunk(reader) && reader.IsValid();
-  ReadLocationChanges(header.type, reader,
-                      header.type == RecordType::kFreeOrphans ? freed : replaced_);
-  if (header.type == RecordType::kFreeOrphans) return reader.IsValid();
+  if (header.type == RecordType::kFreeOrphans) {
+    ReplacedBlocks replaced;
+    paged_locations_.ApplyChanges(reader, freed, replaced);
+    return reader.IsValid();
+  }
 
   const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
   if (is_new) position->second = (replicas_[header.segment] = std::make_unique<Replica>()).get();
   Replica& replica = *position->second;
   if (!is_new) AddToTotals(header.segment, replica, -1);
   if (DependsOnDeferredWrites(header.type)) ApplyDeferredWrites(replica, freed);
+  ReadLocationChanges(header.type, reader, freed, replica.replaced_blocks);
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
-    replica.replaced_blocks.ReleaseAll(freed);
+    ReleaseAllWrites(replica, freed);
     replica_lookup_.erase(position);
     replicas_.erase(header.segment);
     return true;
   }
-  const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);
-  RetainReplacedBlocks(replica, freed);
+  const bool is_valid = ApplyToReplica(header, reader, replica, freed);
   AddToTotals(header.segment, replica, 1);
   return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
-}
-
-void StoreState::RetainReplacedBlocks(Replica& replica, FreeQueue& freed) {
-  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, replica.progress.acknowledged,
-                                              freed);
-  if (replaced_.IsEmpty()) return;
-  // The record of a leaf does not tell which mutation has freed a location.
-  if (RetainsReplacedBlocks(replica.progress) && !replica.changes.empty() &&
-      ReplacedBlocks::CoversChange(replica.changes.back())) {
-    replica.replaced_blocks.AddLocations(replaced_, replica.progress.last, freed);
-  }
-  replaced_.Drain([&freed](Location location) { freed.Add({location}); });
-}
-
-void StoreState::ApplyReplacedImage(ByteReader& reader, Replica& replica, FreeQueue& freed) {
-  const Version version = ReadStamp(reader).version;
-  for (const Location location :
-       reader.ReadArray<Location>(reader.GetRemainingSize() / sizeof(Location)))
-    replaced_.Add({location});
-  replica.replaced_blocks.ReleaseAll(freed);
-  replica.replaced_blocks.AddLocations(replaced_, version, freed);
-}
-
-void StoreState::ReserveReplacedBlocks(FreeSpaceMap& free_space) {
-  for (const auto& [segment, replica] : replicas_) {
-    replica->replaced_blocks.RemoveEntries([&](const ReplacedBlocks::Entry& entry) {
-      // The log does not record ReleaseReplacedBlocks and FreeReplacedBlocks.
-      const bool is_reused = free_space.CountFreeBlocksAt(entry.location, 1) == 0;
-      if (!is_reused) free_space.Take({entry.location, 1});
-      replaced_block_count_ -= is_reused ? 1 : 0;
-      return is_reused;
-    });
-  }
-}
-
-void StoreState::ReleaseReplacedBlocks(SegmentId segment, Version watermark, FreeQueue& freed) {
-  Replica& replica = *replica_lookup_.at(segment);
-  AddToTotals(segment, replica, -1);
-  replica.replaced_blocks.ReleaseAcknowledged(replica.progress, watermark, freed);
-  AddToTotals(segment, replica, 1);
-}
-
-void StoreState::FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
-  for (const auto& [segment, replica] : replicas_) {
-    if (replaced_block_count_ == 0) return;
-    replica->replaced_blocks.RemoveEntries([&](const ReplacedBlocks::Entry& entry) {
-      if (entry.batch_number >= batch_number_limit) return false;
-      free_space.Free(entry.location);
-      --replaced_block_count_;
-      return true;
-    });
-  }
 }
 
 void StoreState::FinishReplay(size_t thread_count) {
@@ -213,7 +153,7 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
   }
   unpaged_memory_size_ += sign * replica.index.EstimateMemorySize();
   leaf_totals_.Add(replica.leaves.GetTotals(), sign);
-  replaced_block_count_ += sign * replica.replaced_blocks.GetEntries().size();
+  kept_block_count_ += sign * replica.replaced_blocks.GetEntries().size();
   change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }
@@ -222,18 +162,31 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
 void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
   if (replica.deferred_writes.empty()) return;
   std::vector<IndexRecord> writes = std::exchange(replica.deferred_writes, {});
-  const size_t tail_count = std::min<size_t>(writes.size(), CountUnacknowledgedBlocks(replica));
-  const std::vector<IndexRecord> tail(writes.end() - static_cast<ptrdiff_t>(tail_count),
+  size_t tail_size = 0;
+  for (const auto& write : replica.deferred_tail) tail_size += write.entry_count;
+  const std::vector<IndexRecord> tail(writes.end() - static_cast<ptrdiff_t>(tail_size),
                                       writes.end());
-  writes.resize(writes.size() - tail_count);
+  writes.resize(writes.size() - tail_size);
   if (!writes.empty()) {
     SortByPage(writes);
     replica.index.Write(writes, replica.layers, freed);
   }
   FreeQueue replaced;
-  for (const IndexRecord& record : tail)
-    replica.index.Write({&record, 1}, replica.layers, replaced);
-  replica.replaced_blocks.AddLocations(replaced, replica.progress.last, freed);
+  std::span<const IndexRecord> rest = tail;
+  for (const auto& [version, blocks, record_count] : std::exchange(replica.deferred_tail, {})) {
+    replica.index.Write(rest.first(record_count), replica.layers, replaced);
+    replica.replaced_blocks.AddWrite(version, blocks, replaced);
+    rest = rest.subspan(record_count);
+  }
+}
+
+void StoreState::ReleaseFinalWrites(Replica& replica, FreeQueue& freed) {
+  const auto is_final = [&](Version version) { return !MayBeAbandoned(replica.progress, version); };
+  constexpr auto kVersion = &ReplacedBlocks::Write::version;
+  auto& tail = replica.deferred_tail;
+  tail.erase(tail.begin(), std::ranges::find_if_not(tail, is_final, kVersion));
+  if (std::ranges::any_of(tail, is_final, kVersion)) ApplyDeferredWrites(replica, freed);
+  replica.replaced_blocks.ReleaseWrites(is_final, freed);
 }
 
 void StoreState::ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records,
@@ -252,12 +205,19 @@ void StoreState::ApplyToIndex(IndexMutation mutation, std::span<const IndexRecor
     mutation = unpaged_part.mutation;
     records = unpaged_part.records;
   }
+  const bool keeps_replaced = mutation.version != Version();
   if (is_replaying_ && mutation.type == RecordType::kWrite) {
+    if (keeps_replaced) {
+      replica.deferred_tail.push_back({mutation.version, mutation.blocks, records.size()});
+    } else if (!replica.deferred_tail.empty()) {
+      ApplyDeferredWrites(replica, freed);
+    }
     replica.deferred_writes.insert(replica.deferred_writes.end(), records.begin(), records.end());
-  } else {
-    ApplyMutation(WidenCompaction(mutation, {paged_end, kSegmentBlockLimit}), records,
-                  replica.layers, replica.index, freed);
+    return;
   }
+  ApplyMutation(WidenCompaction(mutation, {paged_end, kSegmentBlockLimit}), records, replica.layers,
+                replica.index, keeps_replaced ? replaced_ : freed);
+  replica.replaced_blocks.AddWrite(mutation.version, mutation.blocks, replaced_);
 }
 
 // Each stripe is a mutation of its own, which leaves the leaves between them alone.
@@ -275,11 +235,27 @@ void StoreState::ApplyRelocation(std::span<const IndexRecord> records, Replica& 
   }
 }
 
+bool StoreState::ApplyLayers(const RecordHeader& header, ByteReader& reader, Replica& replica,
+                             FreeQueue& freed) {
+  replica.layers = ReadLayers(reader);
+  if ((header.flags & RecordHeader::kKeepsReplacedFlag) == 0) return true;
+  // A replay may meet the record before the image of the replica's own list.
+  ReplacedBlocks hiding;
+  hiding.AppendEncoded(reader);
+  for (const ReplacedBlocks::Write& write : hiding.GetWrites()) {
+    if (!IsValidRange(write.blocks)) return false;
+    ApplyToIndex(
+        {.type = RecordType::kEraseHidden, .blocks = write.blocks, .version = write.version}, {},
+        replica, freed);
+  }
+  return true;
+}
+
 void StoreState::ClearReplica(Replica& replica, FreeQueue& freed) {
   replica.progress = {};
   replica.layers = {};
   replica.changes.clear();
-  replica.replaced_blocks.ReleaseAll(freed);
+  ReleaseAllWrites(replica, freed);
   replica.is_deleted = true;
   replica.leaves.ClearSummaries();
   ApplyToIndex({RecordType::kDeleteReplica, {0, kSegmentBlockLimit}}, {}, replica, freed);
@@ -287,28 +263,26 @@ void StoreState::ClearReplica(Replica& replica, FreeQueue& freed) {
 
 // Recovery applies mutations to replicas whose images are still to come. Their effect on such a
 // part may be wrong, and the image then replaces that part whole.
-bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica,
+bool StoreState::ApplyToReplica(const RecordHeader& header, ByteReader& reader, Replica& replica,
                                 FreeQueue& freed) {
+  const RecordType type = header.type;
   if (CreatesReplica(type)) replica.is_deleted = false;
   switch (type) {
     case RecordType::kWrite:
     case RecordType::kZero:
     case RecordType::kWriteRecords:
-      return ApplyWrite(type, reader, replica, freed);
+      return ApplyWrite(header, reader, replica, freed);
     case RecordType::kInstall:
-      return ApplyInstall(reader.Read<BlockRange>(), reader, replica, freed);
+      return ApplyInstall(reader.Read<BlockRange>(), Version(), reader, replica, freed);
     case RecordType::kSetProgress: {
-      const ReplicaProgress progress = ReadProgress(reader);
-      if (progress.IsComplete() != replica.progress.IsComplete())
-        ApplyDeferredWrites(replica, freed);
-      replica.progress = progress;
+      replica.progress = ReadProgress(reader);
+      ReleaseFinalWrites(replica, freed);
       const uint64_t kept_count = std::min(reader.Read<uint64_t>(), replica.changes.size());
       replica.changes.erase(replica.changes.begin(), replica.changes.end() - kept_count);
       return true;
     }
     case RecordType::kSetLayers:
-      replica.layers = ReadLayers(reader);
-      return true;
+      return ApplyLayers(header, reader, replica, freed);
     case RecordType::kEraseHidden:
     case RecordType::kCompact: {
       const auto blocks = reader.Read<BlockRange>();
@@ -329,10 +303,17 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
       }
       return true;
     case RecordType::kPagesImage:
+      ReleaseAllWrites(replica, freed);
       return replica.index.DecodePages(reader, freed);
     case RecordType::kReplacedImage:
-      ApplyReplacedImage(reader, replica, freed);
+      replica.replaced_blocks.AppendEncoded(reader);
       return true;
+    case RecordType::kReleaseReplaced: {
+      const Version last = ReadVersion(reader);
+      replica.replaced_blocks.ReleaseWrites([last](Version version) { return version <= last; },
+                                            freed);
+      return true;
+    }
     case RecordType::kClearReplica:
       ClearReplica(replica, freed);
       return true;
@@ -348,16 +329,21 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
   }
 }
 
-bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replica,
+bool StoreState::ApplyWrite(const RecordHeader& header, ByteReader& reader, Replica& replica,
                             FreeQueue& freed) {
+  const RecordType type = header.type;
   const WriteStamp stamp = ReadStamp(reader);
   const auto blocks = reader.Read<BlockRange>();
   if (!IsValidRange(blocks)) return false;
+  const bool keeps_replaced = (header.flags & RecordHeader::kKeepsReplacedFlag) != 0;
+  const IndexMutation mutation = {.type = type,
+                                  .blocks = blocks,
+                                  .layers = {stamp.layer},
+                                  .version = keeps_replaced ? stamp.version : Version()};
   if (type == RecordType::kWriteRecords) {
-    if (!ApplyInstall(blocks, reader, replica, freed)) return false;
+    if (!ApplyInstall(blocks, mutation.version, reader, replica, freed)) return false;
   } else if (type == RecordType::kZero) {
-    const bool is_retained = blocks.GetCount() <= ReplacedBlocks::kMaxCount;
-    ApplyToIndex({type, blocks, {stamp.layer}}, {}, replica, is_retained ? replaced_ : freed);
+    ApplyToIndex(mutation, {}, replica, freed);
   } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
     return false;
   } else {
@@ -366,23 +352,31 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
       written_records_.push_back(
           {static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
     }
-    ApplyToIndex({type, blocks, {stamp.layer}}, written_records_, replica, replaced_);
+    ApplyToIndex(mutation, written_records_, replica, freed);
   }
+  const bool has_snapshot = stamp.layer > replica.layers.head || !replica.layers.snapshots.empty();
+  if (keeps_replaced && has_snapshot) replica.replaced_blocks.AddHidingWrite(stamp.version, blocks);
   replica.progress.last = stamp.version;
   replica.progress.acknowledged = stamp.acknowledged;
   replica.changes.push_back({stamp.version, blocks, stamp.layer,
                              type == RecordType::kZero ? ChangeKind::kZero : ChangeKind::kWrite});
+  ReleaseFinalWrites(replica, freed);
   return true;
 }
 
-bool StoreState::ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& replica,
-                              FreeQueue& freed) {
+bool StoreState::ApplyInstall(BlockRange blocks, Version version, ByteReader& reader,
+                              Replica& replica, FreeQueue& freed) {
   const auto layers = reader.Read<LayerRange>();
   const auto flags = reader.Read<uint8_t>();
   const std::vector<IndexRecord> records = ReadIndexRecords(reader);
   if (!IsValidRange(blocks)) return false;
 
-  ApplyToIndex({RecordType::kInstall, blocks, layers, flags}, records, replica, freed);
+  ApplyToIndex({.type = RecordType::kInstall,
+                .blocks = blocks,
+                .layers = layers,
+                .flags = flags,
+                .version = version},
+               records, replica, freed);
   if ((flags & kLogChangeFlag) != 0) {
     replica.changes.push_back({replica.progress.last, blocks, layers.begin, ChangeKind::kRepair});
   }

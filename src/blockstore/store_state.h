@@ -23,6 +23,8 @@ struct Replica {
   // The replica counts as absent, and remains only until its leaves have released their data.
   bool is_deleted = false;
   std::vector<IndexRecord> deferred_writes;  // Only during recovery; not in `index` yet.
+  // The writes at the end of `deferred_writes` that may be abandoned, and their record counts.
+  std::vector<ReplacedBlocks::Write> deferred_tail;
   ReplacedBlocks replaced_blocks;
 
   // Includes the blocks that pending mutations will free.
@@ -51,6 +53,8 @@ class StoreState {
   uint64_t GetDataBlockCount() const {
     return data_block_count_ + paged_locations_.GetCount() + leaf_totals_.pending_data_block_count;
   }
+  // The blocks of all ReplacedBlocks, which GetDataBlockCount omits.
+  uint64_t GetKeptBlockCount() const { return kept_block_count_; }
   // The part of GetDataBlockCount that kReservedDiskId takes.
   uint64_t GetReservedBlockCount() const { return reserved_block_count_; }
   // The log bytes that a checkpoint of the replicas takes, to within 2%.
@@ -76,27 +80,25 @@ class StoreState {
   void BeginReplay() { is_replaying_ = true; }
   void FinishReplay(size_t thread_count);
 
-  // After a replay, takes the locations of all ReplacedBlocks from `free_space`.
-  void ReserveReplacedBlocks(FreeSpaceMap& free_space);
-  // See BlockStore::ReleaseReplacedBlocks.
-  void ReleaseReplacedBlocks(SegmentId segment, Version watermark, FreeQueue& freed);
-  // Frees those from batches below `batch_number_limit`.
-  void FreeReplacedBlocks(uint64_t batch_number_limit, FreeSpaceMap& free_space);
-
  private:
   void AddToTotals(SegmentId segment, const Replica& replica, int sign);
   static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
-  // Moves `replaced_` to the ReplacedBlocks of `replica` or to `freed`.
-  void RetainReplacedBlocks(Replica& replica, FreeQueue& freed);
-  void ApplyReplacedImage(ByteReader& reader, Replica& replica, FreeQueue& freed);
-  void ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed);
+  // Frees the blocks of the writes that no owner can abandon any more.
+  static void ReleaseFinalWrites(Replica& replica, FreeQueue& freed);
+  void ReadLocationChanges(RecordType type, ByteReader& reader, FreeQueue& freed,
+                           ReplacedBlocks& replaced);
   void ApplyRelocation(std::span<const IndexRecord> records, Replica& replica, FreeQueue& freed);
+  bool ApplyLayers(const RecordHeader& header, ByteReader& reader, Replica& replica,
+                   FreeQueue& freed);
   void ClearReplica(Replica& replica, FreeQueue& freed);
   void ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records, Replica& replica,
                     FreeQueue& freed);
-  bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
-  bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
-  bool ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& replica, FreeQueue& freed);
+  bool ApplyToReplica(const RecordHeader& header, ByteReader& reader, Replica& replica,
+                      FreeQueue& freed);
+  bool ApplyWrite(const RecordHeader& header, ByteReader& reader, Replica& replica,
+                  FreeQueue& freed);
+  bool ApplyInstall(BlockRange blocks, Version version, ByteReader& reader, Replica& replica,
+                    FreeQueue& freed);
 
   ReplicaMap replicas_;
   absl::flat_hash_map<SegmentId, Replica*> replica_lookup_;  // The same, without a search.
@@ -110,8 +112,8 @@ class StoreState {
   uint64_t image_size_ = 0;
   uint64_t change_count_ = 0;
   uint64_t unpaged_memory_size_ = 0;
-  uint64_t replaced_block_count_ = 0;
-  FreeQueue replaced_;  // What the present record has replaced; otherwise empty.
+  uint64_t kept_block_count_ = 0;
+  FreeQueue replaced_;  // What the present write has replaced; otherwise empty.
   bool is_replaying_ = false;
   std::vector<IndexRecord> written_records_;  // Reused by each write.
 };

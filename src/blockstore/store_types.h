@@ -86,6 +86,9 @@ struct WriteStamp {
   Version version;
   Version acknowledged;
   Layer layer = 0;
+  // The acknowledgement of the write waits for another replica or an earlier write anyway, so a
+  // store without space for the blocks that it replaces may delay it. Not stored.
+  bool is_deferrable = false;
 };
 
 // Keeps a part of a replica's index in memory.

@@ -98,7 +98,7 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
     member->condition->time = reply.tag.GetSendTime();
   }
   if (member != nullptr && reply.result == IoResult::kOk && UsesDevice(reply.tag.operation)) {
-    member->block_limit = reply.flags >> IoReply::kBlockLimitShift;
+    member->block_limit = reply.flags >> IoReply::kBlockLimitShift & IoReply::kBlockLimitMask;
   }
   if (grants_lease) {
     write_set_.ExtendLease(*member, reply);

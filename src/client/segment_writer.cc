@@ -46,6 +46,20 @@ size_t SegmentWriter::GetSendableCount() const {
   return count;
 }
 
+bool SegmentWriter::IsOutOfOrder(const Member& member, uint64_t sequence) const {
+  return std::ranges::any_of(write_set_.GetMembers(), [&](const Member& other) {
+    return other.entry.store < member.entry.store && other.durable_sequence < sequence;
+  });
+}
+
+void SegmentWriter::SendNeededWatermarks(uint64_t former_watermark) {
+  for (Member& member : write_set_.GetMembers()) {
+    // After a failure, the next renewal of the lease carries the watermark.
+    if (member.needed_watermark > former_watermark)
+      write_set_.Send(member, {{.operation = IoOperation::kRenewLease}});
+  }
+}
+
 bool SegmentWriter::Send() {
   if (!write_set_.IsActive() || is_suspended_) return true;
   const uint64_t watermark = write_set_.GetWatermark();
@@ -58,7 +72,9 @@ bool SegmentWriter::Send() {
           .tag = {.operation = write.operation, .sequence = member.sent_sequence + 1},
           .blocks = write.blocks,
           .layer = write.operation == IoOperation::kFill ? kBaseLayer : write.layer,
-          .flags = write.patch_offset << IoRequest::kPatchOffsetShift};
+          .flags =
+              write.patch_offset << IoRequest::kPatchOffsetShift |
+              (IsOutOfOrder(member, member.sent_sequence + 1) ? IoRequest::kOutOfOrderFlag : 0)};
       if (member.is_refusing || !write_set_.Send(member, request, write.data)) {
         has_sent_all = false;
         break;
@@ -89,6 +105,7 @@ bool SegmentWriter::HandleReply(Member& member, const IoReply& reply) {
   }
   // A replica applies writes in order, so one acknowledgement covers the earlier ones.
   member.durable_sequence = sequence;
+  if ((reply.flags & IoReply::kNeedsWatermarkFlag) != 0) member.needed_watermark = sequence;
   member.sent_sequence = std::max(member.sent_sequence, sequence);
   CompleteDurableWrites();
   return true;
@@ -102,12 +119,14 @@ bool SegmentWriter::CompleteDurableWrites() {
   }
   if (durable_everywhere <= write_set_.GetWatermark() || !write_set_.AdmitAcknowledgement())
     return false;
+  const uint64_t former_watermark = write_set_.GetWatermark();
   while (write_set_.GetWatermark() < durable_everywhere) {
     StatusCallback on_done = std::move(writes_.front().on_done);
     writes_.pop_front();
     write_set_.AdvanceWatermark();
     on_done(absl::OkStatus());
   }
+  SendNeededWatermarks(former_watermark);
   return true;
 }
 

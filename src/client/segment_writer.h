@@ -76,6 +76,10 @@ class SegmentWriter {
  private:
   // Returns how many of the unfinished writes may be outstanding.
   size_t GetSendableCount() const;
+  // See IoRequest::kOutOfOrderFlag.
+  bool IsOutOfOrder(const Member& member, uint64_t sequence) const;
+  // Sends the watermark to the members that have asked for one above `former_watermark`.
+  void SendNeededWatermarks(uint64_t former_watermark);
 
   ClientContext& context_;
   WriteSet& write_set_;

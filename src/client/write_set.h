@@ -38,6 +38,9 @@ struct Member {
   // The last patch for which it has answered IoResult::kNeedsBlock.
   uint64_t refused_patch_sequence = 0;
 
+  // The last write whose reply had IoReply::kNeedsWatermarkFlag.
+  uint64_t needed_watermark = 0;
+
   // See IoReply::kBlockLimitShift.
   uint32_t block_limit = 0;
 

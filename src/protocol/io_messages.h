@@ -81,6 +81,10 @@ struct IoRequest {
   // prefix that it describes. The reply is empty if that snapshot is deleted. From
   // kFeatureLevelV06.
   static constexpr uint32_t kChangesFlag = 8;
+  // A member with a lower store identifier lacks this write, so a nearly full store may defer it. A
+  // write holds the blocks that it replaces until every member has it, and this order keeps two
+  // stores from waiting for each other.
+  static constexpr uint32_t kOutOfOrderFlag = 16;
   // Another replica can serve this read, so a store with a long queue may decline it. The flags
   // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
   static constexpr uint32_t kMayDeclineFlag = 0x8000;
@@ -122,11 +126,15 @@ struct IoReply {
   // without a reservation.
   static constexpr int kAllowanceShift = 2;
   static constexpr uint16_t kAllowanceMask = 63;
-  // The flags from this bit on are a number. In a reply from the device, unless it is 0, the disk
+  // These six bits are a number. In a reply from the device, unless it is 0, the disk
   // is heavy there: its requests should have at most that many blocks, and each segment at most
   // kHeavySegmentBlocks outstanding, so that they do not fill a connection that other disks use.
   static constexpr int kBlockLimitShift = 8;
+  static constexpr uint16_t kBlockLimitMask = 63;
   static constexpr uint32_t kHeavySegmentBlocks = 32;
+  // The store needs the blocks that this write has replaced, so the owner should send the watermark
+  // as soon as it has passed the write. From kFeatureLevelV06.
+  static constexpr uint16_t kNeedsWatermarkFlag = 0x4000;
   static constexpr uint32_t kLoadScale = 65535;
   static constexpr uint64_t kFreeSpaceUnit = 64 * kKiB;
   static constexpr uint64_t kMaxFreeSpace = 65535;

@@ -46,7 +46,8 @@ struct Gap {
 struct ReplicaProgress {
   // The last write applied. Without a gap, the content is exactly the segment at this version.
   Version last;
-  // The owner's watermark on that write: every replica had acknowledged everything up to here.
+  // The owner's watermark on that write, or a later one: every replica had acknowledged everything
+  // up to here.
   Version acknowledged;
   // The replica applied every write in (run_start, last] itself, in order.
   Version run_start;

@@ -104,6 +104,14 @@ bool TakesGrantedSpace(const Replica& replica, ByteSpan data) {
          store.GetQuota().IsSpaceGranted(data.size(), store.GetContext().node.loop.GetEventTime());
 }
 
+// See IoReply::kNeedsWatermarkFlag.
+bool NeedsWatermark(const LocalStore& store, const IoTag& tag) {
+  const bool has_trimmed_stripe = tag.operation == IoOperation::kZero &&
+                                  store.GetBlocks().GetKeptBlockCount(tag.segment) >= kStripeBlocks;
+  return has_trimmed_stripe ||
+         (IsWriteOperation(tag.operation) && store.GetBlocks().NeedsKeptBlocks());
+}
+
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {},
                std::optional<uint64_t> record_mask = std::nullopt) {
   if (store != nullptr) {
@@ -419,8 +427,8 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   const uint32_t block_limit =
       std::min(store.GetScheduler().EndRequest(operation.ticket) * FairScheduler::kUnitBlocks,
                IoReply::kHeavySegmentBlocks);
-  const auto flags =
-      static_cast<uint16_t>(operation.flags | block_limit << IoReply::kBlockLimitShift);
+  auto flags = static_cast<uint16_t>(operation.flags | block_limit << IoReply::kBlockLimitShift);
+  if (NeedsWatermark(store, operation.tag)) flags |= IoReply::kNeedsWatermarkFlag;
   store.GetRepairBudget().RecordForegroundLatency(now, now - operation.arrival_time);
   if (result == IoResult::kRetry) store.GetMonitor().CheckHealth();
   if (const auto channel = channel_.lock()) {

@@ -131,6 +131,7 @@ void LocalStore::Sweep(Epoch epoch) {
   if (is_index_memory_limited_) LimitIndexMemory();
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (!GetHealth().ok()) return;
+  ReleaseNeededBlocks();
   properties_.RaiseHighestEpoch(epoch);
   GetMonitor().StartIdleRead();
   if (epoch != 0 && context_.node.feature_level >= kFeatureLevelV06) GetBlocks().StartGrowth();
@@ -145,6 +146,13 @@ void LocalStore::Sweep(Epoch epoch) {
     const bool may_forget = epoch != 0 && entry->second->IsLongDropped();
     entry = may_forget ? replicas_.erase(entry) : std::next(entry);
   }
+}
+
+bool LocalStore::ReleaseNeededBlocks() {
+  if (!GetBlocks().NeedsKeptBlocks()) return false;
+  const uint64_t former_count = GetBlocks().GetKeptBlockCount();
+  for (const auto& [segment, replica] : replicas_) replica->ReleaseReplacedBlocks();
+  return GetBlocks().GetKeptBlockCount() < former_count;
 }
 
 bool LocalStore::IsMetadataScarce() const {

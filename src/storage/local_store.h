@@ -63,6 +63,9 @@ class LocalStore final : private FairScheduler::Backend {
   void LimitIndexMemory();
   // Trims the change logs if fast writes make them exceed their budget before a sweep.
   void TrimChangesIfScarce();
+  // Calls Replica::ReleaseReplacedBlocks for every replica, if BlockStore::NeedsKeptBlocks. Returns
+  // whether that has freed any.
+  bool ReleaseNeededBlocks();
   // The change logs exceed their budget.
   bool IsMetadataScarce() const;
 

@@ -120,7 +120,8 @@ bool SpaceQuota::IsSpaceGranted(uint64_t byte_count, Time now) const {
   const StoreUsage usage = blocks_.GetUsage();
   // This much always fits while the device still makes grants.
   byte_count = std::min(byte_count, usage.capacity_bytes / kAllowanceDivisor);
-  return usage.used_bytes + byte_count + GetGrantedBytes(now) > usage.capacity_bytes;
+  const uint64_t taken_bytes = usage.used_bytes + blocks_.GetKeptBlockCount() * kBlockSize;
+  return taken_bytes + byte_count + GetGrantedBytes(now) > usage.capacity_bytes;
 }
 
 bool SpaceQuota::TakeUsageChange() {

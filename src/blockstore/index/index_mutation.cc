@@ -19,7 +19,7 @@ void TakeMatchingEntry(BlockIndex& index, LayerRange layers, IndexRecord& record
 
 void InstallRecords(const IndexMutation& mutation, std::vector<IndexRecord> records,
                     const LayerSet& live_layers, BlockIndex& index, FreeQueue& freed) {
-  const auto [type, blocks, layers, flags, has_gap] = mutation;
+  const auto [type, blocks, layers, flags, has_gap, version] = mutation;
   // Removing a record must not reveal a hidden one that the background has yet to free.
   index.EraseHidden(blocks, live_layers, freed);
   // Descending, so that a hidden record does not take the data of the one that hides it.

@@ -16,6 +16,8 @@ struct IndexMutation {
   // Of a kInstall record.
   uint8_t flags = 0;
   bool has_gap = false;
+  // The version of a record with kKeepsReplacedFlag; otherwise the default.
+  Version version;
 };
 
 // Only whole pages are compacted. So where a kCompact reaches the edge of `index_blocks`, beyond

@@ -7,20 +7,22 @@ namespace {
 
 // The image of a leaf without its delta, and that of a pending mutation without its arrays.
 constexpr uint64_t kLeafImageSize = sizeof(LeafHeader) + 8;
-constexpr uint64_t kMutationImageSize = 42;
+constexpr uint64_t kMutationImageSize = 52;
 
 void AppendPendingMutation(ByteVector& output, const PendingMutation& pending) {
   const IndexMutation& mutation = pending.mutation;
   AppendValues(output, mutation.type, mutation.blocks, mutation.layers, mutation.flags,
-               uint8_t{mutation.has_gap}, static_cast<uint32_t>(pending.records.size()));
+               uint8_t{mutation.has_gap});
+  AppendVersion(output, mutation.version);
+  AppendValues(output, static_cast<uint32_t>(pending.records.size()));
   AppendArray(output, std::span<const IndexRecord>(pending.records));
   AppendLayers(output, pending.live_layers);
 }
 
 PendingMutation ReadPendingMutation(ByteReader& reader) {
-  const IndexMutation mutation = {reader.Read<RecordType>(), reader.Read<BlockRange>(),
-                                  reader.Read<LayerRange>(), reader.Read<uint8_t>(),
-                                  reader.Read<uint8_t>() != 0};
+  const IndexMutation mutation = {reader.Read<RecordType>(),   reader.Read<BlockRange>(),
+                                  reader.Read<LayerRange>(),   reader.Read<uint8_t>(),
+                                  reader.Read<uint8_t>() != 0, ReadVersion(reader)};
   const auto records = reader.ReadArray<IndexRecord>(reader.Read<uint32_t>());
   return {mutation, {records.begin(), records.end()}, ReadLayers(reader)};
 }

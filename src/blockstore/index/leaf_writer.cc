@@ -47,6 +47,7 @@ void LeafWriter::AppendLocationChanges() {
   changes_.Encode(record_);
   changes_.added.clear();
   changes_.removed.clear();
+  changes_.replaced.Clear();
 }
 
 void LeafWriter::FreeOrphans(std::vector<Location> locations) {
@@ -76,6 +77,7 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
                             absl::FunctionRef<void(uint64_t)> before_mutation) {
   LeafSummary summary = entry.leaf->header.summary;
   patches_.clear();
+  const Replica& replica = state_.GetReplica(segment);
   const auto apply_part = [&](const PendingMutation& part) {
     const IndexMutation& mutation = part.mutation;
     for (const IndexRecord& record : part.records) {
@@ -83,6 +85,9 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
     }
     ApplyMutation(WidenCompaction(mutation, entry.blocks), part.records, part.live_layers, index,
                   freed_);
+    if (mutation.version != Version() && MayBeAbandoned(replica.progress, mutation.version))
+      changes_.replaced.AddWrite(mutation.version, mutation.blocks, freed_);
+    freed_.Drain([this](Location location) { changes_.removed.push_back(location); });
     const bool is_write = mutation.type == RecordType::kWrite;
     EncodePatch(index, mutation.blocks,
                 is_write ? GetLayerGroup(part.live_layers, mutation.layers.begin).begin : 0,
@@ -93,16 +98,16 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
       summary = {.stored_data_block_count = summary.stored_data_block_count};
     summary.AddPages(index, only_widens_summary ? mutation.blocks : entry.blocks);
   };
-  for (const PendingMutation& pending : state_.GetReplica(segment).leaves.GetPendingMutations()) {
+  for (const PendingMutation& pending : replica.leaves.GetPendingMutations()) {
     if (!AreOverlapping(pending.mutation.blocks, entry.blocks)) continue;
     before_mutation(pending.sequence);
     ContainsRange(entry.blocks, pending.mutation.blocks) ? apply_part(pending)
                                                          : apply_part(pending.Clip(entry.blocks));
   }
   before_mutation(UINT64_MAX);
-  freed_.Drain([this](Location location) { changes_.removed.push_back(location); });
   if (entry.leaf->cached == nullptr) {
-    summary.data_block_count += changes_.added.size() - changes_.removed.size();
+    summary.data_block_count +=
+        changes_.added.size() - changes_.removed.size() - changes_.replaced.GetEntries().size();
   } else {
     summary.data_block_count = index.GetDataBlockCount();
     cache_.UpdateSize(*entry.leaf->cached);

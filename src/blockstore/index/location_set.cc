@@ -11,9 +11,10 @@ void LocationChanges::Encode(ByteVector& output) const {
     for (const Location location : *locations)
       AppendDifference(output, std::exchange(previous, location), location);
   }
+  replaced.Encode(output);
 }
 
-void LocationSet::ApplyChanges(ByteReader& reader, FreeQueue& freed) {
+void LocationSet::ApplyChanges(ByteReader& reader, FreeQueue& freed, ReplacedBlocks& replaced) {
   for (const bool is_added : {true, false}) {
     Location location = 0;
     for (uint64_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
@@ -21,6 +22,10 @@ void LocationSet::ApplyChanges(ByteReader& reader, FreeQueue& freed) {
       if (SetMembership(location, is_added) && !is_added) freed.Add({location});
     }
   }
+  const size_t former_count = replaced.GetEntries().size();
+  replaced.AppendEncoded(reader);
+  for (const IndexEntry entry : replaced.GetEntries().subspan(former_count))
+    SetMembership(entry.location, false);
 }
 
 std::vector<Location> LocationSet::ListDifference(uint32_t index, const LocationSet& other) const {

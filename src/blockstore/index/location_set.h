@@ -7,6 +7,7 @@
 
 #include "blockstore/byte_codec.h"
 #include "blockstore/space/free_queue.h"
+#include "blockstore/space/replaced_blocks.h"
 
 namespace petal::blockstore {
 
@@ -14,6 +15,8 @@ namespace petal::blockstore {
 struct LocationChanges {
   std::vector<Location> added;
   std::vector<Location> removed;
+  // These are removed too, but the record's replica keeps them.
+  ReplacedBlocks replaced;
 
   void Encode(ByteVector& output) const;
 };
@@ -30,8 +33,9 @@ class LocationSet {
   // Returns the members of the chunk `index`, which FindChunk has returned, that `other` lacks.
   std::vector<Location> ListDifference(uint32_t index, const LocationSet& other) const;
 
-  // Applies encoded LocationChanges, and passes the removed locations to `freed`.
-  void ApplyChanges(ByteReader& reader, FreeQueue& freed);
+  // Applies encoded LocationChanges, passes the removed locations to `freed`, and appends the
+  // others to `replaced`.
+  void ApplyChanges(ByteReader& reader, FreeQueue& freed, ReplacedBlocks& replaced);
 
   // Returns the lowest index of a chunk from `first_index` on.
   std::optional<uint32_t> FindChunk(uint32_t first_index) const;

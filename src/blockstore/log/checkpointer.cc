@@ -143,14 +143,11 @@ void Checkpointer::SavePages() {
 }
 
 void Checkpointer::SaveReplacedBlocks() {
-  const auto& entries = state_.GetReplica(checkpoint_.segment).replaced_blocks.GetEntries();
-  // The LogReservation does not cover this record.
-  if (entries.empty() || log_.GetFormatVersion() < kMaxFormatVersion ||
-      log_.GetOverflowBlockCount() != 0)
-    return;
+  const ReplacedBlocks& replaced = state_.GetReplica(checkpoint_.segment).replaced_blocks;
+  if (replaced.IsEmpty()) return;
+  MarkCovered("blockstore.replaced_blocks_saved");
   BeginRecord(record_, RecordType::kReplacedImage, checkpoint_.segment);
-  AppendStamp(record_, {entries.back().version});
-  for (const ReplacedBlocks::Entry& entry : entries) AppendValues(record_, entry.location);
+  replaced.Encode(record_);
   AppendImage();
 }
 

@@ -12,6 +12,8 @@ constexpr uint8_t kStartedEmptyFlag = 8;
 constexpr uint8_t kLinearHistoryFlag = 16;
 constexpr uint8_t kKeepsRunRecordsFlag = 32;
 
+}  // namespace
+
 void AppendVersion(ByteVector& output, Version version) {
   AppendValues(output, version.generation, version.sequence);
 }
@@ -20,11 +22,9 @@ Version ReadVersion(ByteReader& reader) {
   return {reader.Read<Generation>(), reader.Read<uint64_t>()};
 }
 
-}  // namespace
-
-void BeginRecord(ByteVector& record, RecordType type, SegmentId segment) {
+void BeginRecord(ByteVector& record, RecordType type, SegmentId segment, uint16_t flags) {
   record.clear();
-  AppendValues(record, RecordHeader{.type = type, .segment = segment});
+  AppendValues(record, RecordHeader{.type = type, .flags = flags, .segment = segment});
 }
 
 ByteSpan FinishRecord(ByteVector& record) {

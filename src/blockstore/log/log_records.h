@@ -7,7 +7,7 @@
 
 namespace petal::blockstore {
 
-enum class RecordType : uint32_t {
+enum class RecordType : uint16_t {
   kWrite = 1,          // WriteStamp, BlockRange, and an IndexEntry for each block.
   kZero = 2,           // WriteStamp, BlockRange.
   kInstall = 3,        // BlockRange, LayerRange, uint8_t flags, IndexRecords.
@@ -27,12 +27,13 @@ enum class RecordType : uint32_t {
   kWriteRecords = 14,  // WriteStamp, and the body of a kInstall.
   // An array of the IndexRecords of the blocks that it writes, LocationChanges, and leaves.
   kStoreLeaves = 20,
-  kPatchLeaf = 21,       // LocationChanges, and see LeafDirectory::EncodeLeafPatch.
-  kClearReplica = 22,    // Empty. Deletes a replica that has leaves, but keeps those.
-  kLeavesImage = 23,     // uint8_t is_deleted, and see LeafDirectory::EncodeImage.
-  kLocationsImage = 24,  // See LocationSet::EncodeChunk.
-  kFreeOrphans = 25,     // LocationChanges.
-  kReplacedImage = 26,   // WriteStamp, and the Locations of the ReplacedBlocks.
+  kPatchLeaf = 21,        // LocationChanges, and see LeafDirectory::EncodeLeafPatch.
+  kClearReplica = 22,     // Empty. Deletes a replica that has leaves, but keeps those.
+  kLeavesImage = 23,      // uint8_t is_deleted, and see LeafDirectory::EncodeImage.
+  kLocationsImage = 24,   // See LocationSet::EncodeChunk.
+  kFreeOrphans = 25,      // LocationChanges.
+  kReplacedImage = 26,    // ReplacedBlocks. It shares a batch with the replica's last kPagesImage.
+  kReleaseReplaced = 27,  // The Version up to which the ReplacedBlocks are freed.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.
@@ -42,8 +43,14 @@ inline constexpr uint8_t kLogChangeFlag = 1;
 inline constexpr uint8_t kMatchLayerGroupFlag = 2;
 
 struct RecordHeader {
+  // For a kWrite, kZero or kWriteRecords: the data that it replaces goes to the ReplacedBlocks.
+  // A kSetLayers is followed by the hiding writes of those, and moves the data that they hide
+  // there. Since format version 3.
+  static constexpr uint16_t kKeepsReplacedFlag = 1;
+
   uint32_t size = 0;  // Includes the header.
   RecordType type = {};
+  uint16_t flags = 0;
   SegmentId segment;
 
   bool IsImage() const {
@@ -56,15 +63,17 @@ struct RecordHeader {
 inline constexpr uint64_t kEncodedChangeSize = 33;
 
 // BeginRecord replaces the content of `record`; FinishRecord sets its size and returns it.
-void BeginRecord(ByteVector& record, RecordType type, SegmentId segment);
+void BeginRecord(ByteVector& record, RecordType type, SegmentId segment, uint16_t flags = 0);
 ByteSpan FinishRecord(ByteVector& record);
 
+void AppendVersion(ByteVector& output, Version version);
 void AppendStamp(ByteVector& output, const WriteStamp& stamp);
 void AppendProgress(ByteVector& output, const ReplicaProgress& progress);
 void AppendLayers(ByteVector& output, const LayerSet& layers);
 void AppendChange(ByteVector& output, const Change& change);
 
 // They accept any bytes. The caller checks reader.IsValid().
+Version ReadVersion(ByteReader& reader);
 WriteStamp ReadStamp(ByteReader& reader);
 ReplicaProgress ReadProgress(ByteReader& reader);
 LayerSet ReadLayers(ByteReader& reader);

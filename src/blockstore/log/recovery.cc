@@ -267,6 +267,7 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
   RunInParallel(thread_count, replicas.size(), [&](size_t thread_index, size_t index) {
     FreeSpaceBuilder& builder = builders[thread_index];
     replicas[index]->index.ForEachEntryChunk([&](auto entries) { builder.AddUsed(entries); });
+    builder.AddUsed(replicas[index]->replaced_blocks.GetEntries());
     for (const PendingMutation& pending : replicas[index]->leaves.GetPendingMutations()) {
       for (const IndexRecord& record : pending.records) builder.AddUsed({&record.entry, 1});
     }
@@ -316,7 +317,6 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   }
   store->free_space = *std::move(free_space);
   ReserveParityTable(*store);
-  store->state.ReserveReplacedBlocks(store->free_space);
   co_return store;
 }
 

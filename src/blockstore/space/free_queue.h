@@ -13,7 +13,6 @@ class FreeQueue {
  public:
   // Sets the batch that later additions belong to.
   void SetBatchNumber(uint64_t batch_number) { batch_number_ = batch_number; }
-  uint64_t GetBatchNumber() const { return batch_number_; }
 
   void Add(IndexEntry entry) {
     if (groups_.empty() || groups_.back().batch_number != batch_number_ ||
@@ -30,14 +29,19 @@ class FreeQueue {
   // Frees the locations of the oldest group, if its batch is below `batch_number_limit`.
   bool ReleaseOldestGroup(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
     if (groups_.empty() || groups_.front().batch_number >= batch_number_limit) return false;
-    PopGroup([&free_space](Location location) { free_space.Free(location); });
+    PopGroup([&free_space](IndexEntry entry) { free_space.Free(entry.location); });
     return true;
   }
 
-  // Removes all entries, and calls `function(location)` for those with data.
+  // Removes all entries, and calls `function(entry)` for those with data.
+  template <typename Function>
+  void DrainEntries(Function function) {
+    while (!groups_.empty()) PopGroup(function);
+  }
+  // The same with `function(location)`.
   template <typename Function>
   void Drain(Function function) {
-    while (!groups_.empty()) PopGroup(function);
+    DrainEntries([&function](IndexEntry entry) { function(entry.location); });
   }
 
   bool IsEmpty() const { return groups_.empty(); }
@@ -59,7 +63,7 @@ class FreeQueue {
     groups_.pop_front();
     for (uint32_t i = 0; i < spare_entries_.GetSize(); ++i) {
       const IndexEntry entry = spare_entries_[i];
-      if (entry.HasData()) function(entry.location);
+      if (entry.HasData()) function(entry);
     }
     spare_entries_.Clear();
   }

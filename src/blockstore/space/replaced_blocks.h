@@ -1,68 +1,56 @@
 #pragma once
 
-#include <algorithm>
+#include <absl/functional/function_ref.h>
+
+#include <span>
 #include <vector>
 
+#include "blockstore/byte_codec.h"
 #include "blockstore/space/free_queue.h"
 
 namespace petal::blockstore {
 
-// The locations that one replica's unacknowledged writes have freed. A new owner may abandon such a
-// write, and the replaced data may then be the last intact copy. So they are not reused before the
-// write is acknowledged, unless the device has no other space. The list is only a hint: its user
-// identifies the data by a checksum. See journal/bugs/abandoned-overwrite.md.
+// Returns whether a new owner may continue, or has perhaps continued, without the write `version`
+// of a replica with `progress`.
+bool MayBeAbandoned(const ReplicaProgress& progress, Version version);
+
+// The data that one replica's writes have replaced, for as long as MayBeAbandoned holds for them.
+// It may be the last intact copy, so its locations are never reused meanwhile. Only log records
+// change the list. See journal/bugs/abandoned-overwrite.md.
 class ReplacedBlocks {
  public:
-  // The blocks of the largest request.
-  static constexpr size_t kMaxCount = 8192;
-
-  struct Entry {
-    // The replica's last write when the location was freed, and the batch that freed it.
+  // A write or trim, or the part of it in one leaf. One without entries is from AddHidingWrite.
+  struct Write {
     Version version;
-    uint64_t batch_number = 0;
-    Location location = 0;
+    BlockRange blocks;
+    uint64_t entry_count = 0;
   };
 
-  // Returns whether the locations that `change` frees are kept.
-  static bool CoversChange(const Change& change) {
-    return change.kind != ChangeKind::kRepair && change.blocks.GetCount() != 0 &&
-           change.blocks.GetCount() <= kMaxCount;
-  }
+  bool IsEmpty() const { return writes_.empty(); }
+  std::span<const Write> GetWrites() const { return writes_; }
+  // In the order of GetWrites. Each has data.
+  std::span<const IndexEntry> GetEntries() const { return entries_; }
 
-  // Oldest first.
-  const std::vector<Entry>& GetEntries() const { return entries_; }
+  // Moves the entries of `replaced` to the list.
+  void AddWrite(Version version, BlockRange blocks, FreeQueue& replaced);
+  // For a write that may hide the data of a snapshot. If that snapshot is deleted, the write has
+  // replaced the data after all.
+  void AddHidingWrite(Version version, BlockRange blocks) { writes_.push_back({version, blocks}); }
+  // Returns a list of only those.
+  ReplacedBlocks CopyHidingWrites() const;
+  // Moves to `freed` the entries of the writes for whose version `predicate` returns true.
+  void ReleaseWrites(absl::FunctionRef<bool(Version)> predicate, FreeQueue& freed);
+  void Clear();
 
-  // Empties `replaced`. The locations beyond kMaxCount go to `freed`.
-  void AddLocations(FreeQueue& replaced, Version version, FreeQueue& freed) {
-    replaced.Drain([&](Location location) {
-      if (entries_.size() == kMaxCount) return freed.Add({location});
-      entries_.push_back({version, freed.GetBatchNumber(), location});
-    });
-  }
-
-  // A replica with a gap keeps its entries, because its sync may still revert their writes.
-  void ReleaseAcknowledged(const ReplicaProgress& progress, Version watermark, FreeQueue& freed) {
-    if (!progress.IsComplete()) return;
-    auto end = entries_.begin();
-    for (; end != entries_.end() && end->version <= watermark; ++end) freed.Add({end->location});
-    entries_.erase(entries_.begin(), end);
-    if (entries_.empty() && entries_.capacity() > kMaxUnusedCapacity) entries_.shrink_to_fit();
-  }
-
-  void ReleaseAll(FreeQueue& freed) {
-    for (const Entry& entry : std::exchange(entries_, {})) freed.Add({entry.location});
-  }
-
-  // Removes the entries for which `predicate` returns true.
-  template <typename Predicate>
-  void RemoveEntries(Predicate predicate) {
-    std::erase_if(entries_, predicate);
-  }
+  // An upper bound of the bytes that Encode appends; 0 if the list is empty.
+  uint64_t GetEncodedSize() const;
+  void Encode(ByteVector& output) const;
+  // Appends an encoded list. The caller checks reader.IsValid().
+  void AppendEncoded(ByteReader& reader);
 
  private:
-  static constexpr size_t kMaxUnusedCapacity = 64;
-
-  std::vector<Entry> entries_;
+  std::vector<Write> writes_;
+  std::vector<IndexEntry> entries_;
 };
 
 }  // namespace petal::blockstore

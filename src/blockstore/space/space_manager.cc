@@ -14,6 +14,10 @@ constexpr uint64_t kMaxRecordImageSize = 36;
 // The fraction of a device beyond kMaxFill up to which tombstones may grow the log's overflow.
 constexpr double kMaxOverflowFill = 0.15;
 constexpr uint64_t kMaxPendingMutationCount = 4096;
+// Of one replica. The oldest unacknowledged request may exceed it.
+constexpr uint64_t kMaxKeptBlockCount = kGiB / kBlockSize;
+// Leaves space for the new data that arrives while the kept blocks wait for another store.
+constexpr uint64_t kFreeBlocksPerKeptBlock = 4;
 constexpr uint64_t kMaxCountedLeafCount = 1024;
 // The blocks that a leaf with a full delta and the largest mutation can add.
 constexpr uint64_t kMaxLeafGrowth = 16;
@@ -68,7 +72,7 @@ FreeQueue& SpaceManager::GetFreeQueue() {
 }
 
 Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRange layers,
-                                  RecordCounts counts) {
+                                  RecordCounts counts, bool is_deferrable) {
   const auto predict_reservation = [&](uint64_t new_record_count) {
     return log_reservation_.PredictBlockCount(
         GetCreationSize(segment) + new_record_count * kMaxRecordImageSize, 0);
@@ -96,12 +100,14 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
   if (IsAtPendingLimit()) {
     return absl::UnavailableError("too many bytes are waiting to become durable");
   }
-  PETAL_RETURN_IF_ERROR(CheckPendingMutations());
+  PETAL_RETURN_IF_ERROR(CheckPendingMutations(segment, is_deferrable));
+  PETAL_RETURN_IF_ERROR(CheckKeptBlocks(segment, blocks, layers, counts.data, is_deferrable));
   return counts.total == 0 ? absl::OkStatus() : EnsureFreeLocations(counts.data, reserved_count);
 }
 
-Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer) {
-  if (blocks.GetCount() > 0) PETAL_RETURN_IF_ERROR(CheckPendingMutations());
+Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer,
+                               bool is_deferrable) {
+  if (blocks.GetCount() > 0) PETAL_RETURN_IF_ERROR(CheckPendingMutations(segment, is_deferrable));
   const Replica& replica = state_.GetReplica(segment);
   // Such tombstones can cover the virtual size. The others hide a record each.
   const bool keeps_all_tombstones = !replica.progress.IsComplete() && blocks.GetCount() > 0;
@@ -128,10 +134,51 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
     MarkCovered("blockstore.tombstones_refused");
     return MakeDeviceFullError();
   }
-  return freed_count > 0 ? absl::OkStatus() : EnsureFreeLocations(0, reserved_count);
+  // The log can use the freed locations only after the trim is acknowledged.
+  if (freed_count > 0 && state_.GetKeptBlockCount() == 0) return absl::OkStatus();
+  return EnsureFreeLocations(0, reserved_count);
 }
 
-Status SpaceManager::CheckPendingMutations() const {
+bool SpaceManager::HasSpaceToKeep(uint64_t added_count) const {
+  const uint64_t kept_count = state_.GetKeptBlockCount() + added_count;
+  return state_.GetDataBlockCount() + log_reservation_.GetBlockCount() +
+             log_.GetIntentBlockCount() + kMinOverwriteReserve +
+             kFreeBlocksPerKeptBlock * kept_count <=
+         total_block_count_;
+}
+
+bool SpaceManager::NeedsKeptBlocks() const {
+  const uint64_t kept_count = state_.GetKeptBlockCount();
+  return kept_count > 0 && (!HasSpaceToKeep(kMinOverwriteReserve) ||
+                            !FitsInCapacity(kept_count + BlockStore::kMaxTransferBlocks));
+}
+
+// The write that another store waits for must always find locations. So neither new data nor a
+// deferrable overwrite takes the last ones.
+Status SpaceManager::CheckKeptBlocks(SegmentId segment, BlockRange blocks, LayerRange layers,
+                                     uint64_t data_count, bool is_deferrable) {
+  const uint64_t kept_count = state_.GetKeptBlockCount();
+  const bool defers_overwrite = is_deferrable && !HasSpaceToKeep(data_count);
+  const auto fits = [&](uint64_t added_count) {
+    return added_count == 0 || kept_count == 0 || FitsInCapacity(kept_count + added_count);
+  };
+  if (data_count == 0 || (!defers_overwrite && fits(data_count))) return absl::OkStatus();
+  layers.begin = GetLayerGroup(state_.GetReplica(segment).layers, layers.begin).begin;
+  PETAL_ASSIGN_OR_RETURN(const uint64_t replaced_count,
+                         CountReplacedBlocks(segment, blocks, layers));
+  if ((!defers_overwrite || replaced_count == 0) &&
+      fits(data_count - std::min(data_count, replaced_count))) {
+    return absl::OkStatus();
+  }
+  MarkCovered("blockstore.waiting_for_kept_blocks");
+  return absl::UnavailableError("the space is needed for the blocks of unacknowledged writes");
+}
+
+Status SpaceManager::CheckPendingMutations(SegmentId segment, bool is_deferrable) const {
+  if (is_deferrable &&
+      state_.GetReplica(segment).replaced_blocks.GetEntries().size() >= kMaxKeptBlockCount) {
+    return absl::UnavailableError("too many replaced blocks are waiting for the watermark");
+  }
   if (state_.GetLeafTotals().pending_request_count < kMaxPendingMutationCount)
     return absl::OkStatus();
   return absl::UnavailableError("too many mutations are waiting for reads of the index");
@@ -242,8 +289,6 @@ bool SpaceManager::ReleaseLocations(uint64_t block_count) {
   while (free_space_.GetFreeCount() < target_count &&
          free_queue_.ReleaseOldestGroup(batch_number_limit, free_space_)) {
   }
-  if (free_space_.GetFreeCount() < block_count)
-    state_.FreeReplacedBlocks(batch_number_limit, free_space_);
   return free_space_.GetFreeCount() >= block_count;
 }
 

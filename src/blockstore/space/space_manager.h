@@ -47,8 +47,10 @@ class SpaceManager {
 
   // On success, counts.data locations can be allocated for records that replace those of `segment`
   // within `blocks` and `layers`. Fails as BlockStore's mutations do.
-  Status AdmitRecords(SegmentId segment, BlockRange blocks, LayerRange layers, RecordCounts counts);
-  Status AdmitZero(SegmentId segment, BlockRange blocks, Layer layer);
+  Status AdmitRecords(SegmentId segment, BlockRange blocks, LayerRange layers, RecordCounts counts,
+                      bool is_deferrable);
+  Status AdmitZero(SegmentId segment, BlockRange blocks, Layer layer, bool is_deferrable);
+  bool NeedsKeptBlocks() const;
   bool HasSpaceForReplica(SegmentId segment) const;
   // Returns whether the locations that are reserved for the log are free.
   bool HasSpaceForCheckpoint() {
@@ -79,8 +81,13 @@ class SpaceManager {
   // The image bytes that any mutation of `segment` adds by creating the replica.
   uint64_t GetCreationSize(SegmentId segment) const;
   bool FitsInCapacity(uint64_t added_block_count) const;
-  // Fails with Unavailable while too many mutations wait for their leaves.
-  Status CheckPendingMutations() const;
+  // Returns whether so many locations are left that `added_count` more may be kept for any time.
+  bool HasSpaceToKeep(uint64_t added_count) const;
+  // Fails with Unavailable if `data_count` blocks must wait for the release of kept ones.
+  Status CheckKeptBlocks(SegmentId segment, BlockRange blocks, LayerRange layers,
+                         uint64_t data_count, bool is_deferrable);
+  // Fails with Unavailable while too many mutations wait for their leaves or their watermark.
+  Status CheckPendingMutations(SegmentId segment, bool is_deferrable) const;
   // Fails with Unavailable until the index of `blocks` is resident. It may count only a long
   // prefix.
   StatusOr<uint64_t> CountReplacedBlocks(SegmentId segment, BlockRange blocks, LayerRange layers);

@@ -11,6 +11,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
+constexpr Duration kKeptBlocksTimeout = 200ms;
 constexpr Duration kBusyRetryDelay = 100us;
 
 bool IncludesData(FetchContent content) {
@@ -85,9 +86,14 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
 }
 
 Task<Status> RetryWhileBusy(LocalStore& store, absl::FunctionRef<Status()> mutate) {
+  const EventLoop& loop = store.GetContext().node.loop;
+  const Time deadline = loop.GetTime() + kKeptBlocksTimeout;
   while (true) {
     Status status = mutate();
     if (!absl::IsUnavailable(status)) co_return status;
+    store.ReleaseNeededBlocks();
+    // The caller holds a turn of the repair budget, which the release may need.
+    if (loop.GetTime() > deadline && store.GetBlocks().NeedsKeptBlocks()) co_return status;
     PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
     co_await Sleep(store.GetContext().node.loop, kBusyRetryDelay);
   }

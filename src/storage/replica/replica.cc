@@ -6,6 +6,8 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "protocol/geometry.h"
+#include "storage/repair/abandoned_blocks.h"
 #include "storage/repair/deferred_merge.h"
 #include "storage/repair/merger.h"
 #include "storage/repair/record_transfer.h"
@@ -285,7 +287,40 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
                                                                    : IoResult::kRetry;
   }
   if (!IsSealed()) lease_time_ = store_.GetContext().node.loop.GetTime();
+  if (operation == IoOperation::kRenewLease && NeedsWatermark()) StoreWatermark();
   return IoResult::kOk;
+}
+
+bool Replica::NeedsWatermark() const {
+  // A few overwritten blocks can wait for the next write, which saves a commit.
+  const bool ends_with_trim =
+      !GetChanges().empty() && GetChanges().back().kind == ChangeKind::kZero;
+  return store_.GetBlocks().GetKeptBlockCount(id_) > (ends_with_trim ? 0 : kStripeBlocks) ||
+         store_.GetBlocks().NeedsKeptBlocks();
+}
+
+void Replica::StoreWatermark() {
+  ReplicaProgress progress = GetProgress();
+  const bool is_on_run = (IsCurrent() || IsAttached()) && highest_watermark_ <= progress.last &&
+                         highest_watermark_.generation == progress.last.generation;
+  if (!is_on_run || IsSealed() || highest_watermark_ <= progress.acknowledged ||
+      store_.GetBlocks().GetKeptBlockCount(id_) == 0) {
+    return;
+  }
+  progress.acknowledged = highest_watermark_;
+  store_.GetBlocks().SetProgress(id_, progress);
+}
+
+void Replica::ReleaseReplacedBlocks() {
+  if (store_.GetBlocks().GetKeptBlockCount(id_) == 0) return;
+  StoreWatermark();
+  if (IsAttached() && !GetProgress().IsComplete() && release_.GetTaskCount() == 0)
+    release_.Spawn(RunRelease());
+}
+
+Task<> Replica::RunRelease() {
+  const Status status = co_await ReleaseAbandonedBlocks(*this);
+  if (!status.ok()) co_await Sleep(store_.GetContext().node.loop, kMaxRepairRetryDelay);
 }
 
 IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
@@ -306,8 +341,12 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   const WriteStamp stamp{
       .version = {generation, request.tag.sequence},
       .acknowledged = std::max(GetProgress().acknowledged, Version{generation, request.watermark}),
-      .layer = request.layer};
-  const Status status = StoreWrite(store_.GetBlocks(), request, stamp, data);
+      .layer = request.layer,
+      .is_deferrable = request.tag.sequence > request.watermark + 1 ||
+                       (request.flags & IoRequest::kOutOfOrderFlag) != 0};
+  Status status = StoreWrite(store_.GetBlocks(), request, stamp, data);
+  if (absl::IsUnavailable(status) && store_.ReleaseNeededBlocks())
+    status = StoreWrite(store_.GetBlocks(), request, stamp, data);
   if (healer_ != nullptr) healer_->HandleWrite(request.blocks);
   if (status.ok()) return IoResult::kOk;
   if (absl::IsResourceExhausted(status)) {
@@ -344,6 +383,7 @@ pb::SealReports::Report Replica::BuildSealReport() const {
 
 void Replica::CancelRepair() {
   repair_.CancelAll();
+  release_.CancelAll();
   is_syncing_ = is_synced_ = is_stalled_ = false;
 }
 
@@ -494,7 +534,7 @@ bool Replica::HasUnreportedDamage() const {
 void Replica::TrimChanges() {
   const ChangeLog& changes = GetChanges();
   if (!IsMember() || IsSealed() || changes.empty()) return;
-  if (IsCurrent()) store_.GetBlocks().ReleaseReplacedBlocks(id_, highest_watermark_);
+  if (NeedsWatermark()) StoreWatermark();
   // A merge may have to continue from the bypassed replica, which lacks every write of the run.
   if (entry_->IsMerging() && !GetProgress().IsComplete()) return;
   ReplicaProgress progress = GetProgress();

@@ -51,6 +51,8 @@ class Replica {
   // Null until the replica has had damage.
   const Healer* FindHealer() const { return healer_.get(); }
 
+  // Frees the replaced blocks that it can prove to be unneeded, some of them in the background.
+  void ReleaseReplacedBlocks();
   // Drops the changes that no replica can need any more.
   void TrimChanges();
   // A dropped replica is kept for a while, to pass its last view to an owner that lacks it.
@@ -90,6 +92,11 @@ class Replica {
   // Makes the replica need a full copy, from the beginning of the history.
   void ForgetHistory();
   void Attach(Version watermark);
+  // Returns whether the blocks that StoreWatermark frees are worth a commit.
+  bool NeedsWatermark() const;
+  // Logs the highest watermark, if the store keeps blocks for writes below it.
+  void StoreWatermark();
+  Task<> RunRelease();
   void MarkFaulty();
   void CancelRepair();
   void UpdateRepair();
@@ -128,6 +135,8 @@ class Replica {
   PatchQueue patch_queue_{store_, id_};
   // At most one sync or catch-up.
   TaskScope repair_;
+  // At most one RunRelease.
+  TaskScope release_;
 };
 
 }  // namespace petal

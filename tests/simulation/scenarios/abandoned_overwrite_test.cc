@@ -1,5 +1,7 @@
 // A write that a takeover abandons has replaced the last intact copy of its block.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -60,7 +62,126 @@ TEST_P(AbandonedOverwriteTest, BlockIsRestoredAfterAnAbandonedTrim) {
   RestartOwnerAndCheckCopies(5s);
 }
 
+TEST_P(AbandonedOverwriteTest, BlockIsRestoredAfterAnAbandonedLargeTrim) {
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+  simulation_.RunFor(1s);
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_,
+                              {RequestKind::kWriteZeroes, 0, 80 * kMiB + 8 * GetParam()}));
+  left_->PowerOff();
+  RestartOwnerAndCheckCopies(5s);
+}
+
+TEST_P(AbandonedOverwriteTest, BlockIsRestoredAfterItsSnapshotIsDeleted) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'old'"));
+  ASSERT_NO_FATAL_FAILURE(OverwriteLastIntactCopy());
+  left_->PowerOff();
+  CrashOwner();
+  GetGateway(0).Start();
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'old'"));
+  RestartOwnerAndCheckCopies(5s);
+}
+
+TEST_P(AbandonedOverwriteTest, BlockIsRestoredByASpare) {
+  ASSERT_OK(TakeOffline(*left_));
+  StorageNode& spare = *FindReplica("spare");
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+  CorruptFirstBlock(*right_, /*write=*/2);
+  ASSERT_OK(WriteToOneReplica(spare, *right_, {RequestKind::kWrite, 0, 8 * GetParam()}));
+  spare.PowerOff();
+  CrashOwner();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize, kStripeSize}));
+  spare.Start();
+  left_->Start();
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+  EXPECT_TRUE(HasReached("blockstore.replaced_block_found"));
+  ASSERT_OK(ReadEachCopy());
+}
+
 INSTANTIATE_TEST_SUITE_P(Lengths, AbandonedOverwriteTest, testing::Values(512, kBlockSize));
+
+// Two servers whose drives have little more free space than the reserve for overwrites.
+class FullDeviceOverwriteTest : public MirrorScenario {
+ protected:
+  static constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kDiskSize};
+
+  FullDeviceOverwriteTest() : MirrorScenario({.storage_count = 2, .drive_size = 8 * kMiB}) {}
+
+  void CreateOtherDisk() {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk", fmt::format("name: 'other' slot_count: 2 size_bytes: {}", kDiskSize)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-1'"));
+    ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
+  }
+
+  // Takes space as repair does.
+  void FillStores(uint64_t percentage) {
+    constexpr SegmentId kFiller{.disk = 1000};
+    const std::vector<uint8_t> data(kBlockSize, 1);
+    for (const StorageNode* node : {left_, right_}) {
+      auto& store = const_cast<BlockStore&>(*node->GetStores().front());
+      for (uint64_t block = 1;
+           store.GetUsage().used_bytes * 100 < store.GetUsage().capacity_bytes * percentage;
+           ++block) {
+        ASSERT_OK(store.Write(kFiller, {.version = {1, block}}, block, data));
+        simulation_.RunFor(10us);
+      }
+    }
+  }
+};
+
+TEST_F(FullDeviceOverwriteTest, ConcurrentOverwritesDoNotWaitForEachOther) {
+  ASSERT_NO_FATAL_FAILURE(CreateOtherDisk());
+  ASSERT_NO_FATAL_FAILURE(FillStores(100));
+  // Each server receives the writes of another disk first.
+  network_.SetLinkLatency("gateway-0", left_->GetName(), 2ms);
+  network_.SetLinkLatency("gateway-1", right_->GetName(), 2ms);
+  for (int count = 0; count < 3; ++count) {
+    std::optional<Status> result;
+    ASSERT_TRUE(GetGateway(1).SubmitRequest("other", kOverwrite,
+                                            [&](const Status& status) { result = status; }));
+    ASSERT_OK(RunRequest(kOverwrite, 5s));
+    ASSERT_TRUE(simulation_.RunUntil([&] { return result == absl::OkStatus(); }, 5s));
+  }
+  EXPECT_TRUE(HasReached("blockstore.waiting_for_kept_blocks"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(FullDeviceOverwriteTest, KnownBugOverwriteWaitsForADeadGateway) {
+  ASSERT_NO_FATAL_FAILURE(CreateOtherDisk());
+  ASSERT_NO_FATAL_FAILURE(FillStores(100));
+  // Only the store with the lower identifier takes the write by itself.
+  ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, 0, kStripeSize}));
+  CrashOwner();
+  const Status status = cluster_.RunRequest(GetGateway(1), "other", kOverwrite, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  GetGateway(0).Start();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
+}
+
+TEST_F(FullDeviceOverwriteTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
+  ASSERT_NO_FATAL_FAILURE(FillStores(85));
+  // The sync runs out of space before it reaches the last block of each segment.
+  for (const uint64_t end : {kDiskSize - kStripeSize, kDiskSize})
+    CorruptBlock(*right_, /*write=*/1, end - kBlockSize);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, kDiskSize}));
+  left_->Pause();
+  CrashOwner();
+  GetGateway(0).Start();
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize}));
+  left_->Start();
+  ASSERT_OK(WaitForState(*left_, "current"));
+  EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
+  EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  ASSERT_OK(ReadDisk());
+  right_->Kill();
+  ASSERT_OK(ReadDisk());
+}
 
 }  // namespace
 }  // namespace petal

@@ -301,6 +301,9 @@ TEST_F(JointCopyTest, InterruptedMergeUnderASealResumes) {
 }
 
 TEST_F(JointCopyTest, SyncInstallsNoBatchWithAnAbandonedWrite) {
+  // A sync draws its source, which must be the server that receives the write.
+  for (const StorageNode& node : cluster_.GetStorageNodes())
+    network_.RefuseConnections(right_->GetName(), node.GetName());
   ASSERT_NO_FATAL_FAILURE(StartSlowMove());
   StorageNode& target = *FindReplica("syncing");
   network_.BlockLink(GetGateway(0).GetName(), target.GetName());

@@ -178,7 +178,8 @@ TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
 TEST_F(RefusedTombstoneTest, RefusedTrimAndLaterWritesWaitForASecondCopy) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
-  constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kMiB};
+  // One block of each segment. More replaced blocks would enlarge the spare's log for a while.
+  constexpr DiskRequest kOverwrite{RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize};
   StorageNode& killed = KillServerOfThinDisk();
   // The spare first gains space by trimming its change log.
   do {

@@ -83,6 +83,21 @@ TEST(CrashTest, PagedIndexRecoversAPrefixWithEveryConfirmedMutation) {
                  "hidden_records_collected"});
 }
 
+// The log begins with writes that keep nothing, as after an upgrade.
+void RunReplacedBlocksSeed(RandomWorkload& workload) {
+  workload.RunOperations(40);
+  workload.KeepReplacedBlocks();
+  RunCrashSeed(workload);
+}
+
+TEST(CrashTest, RecoversAPrefixWhileItKeepsReplacedBlocks) {
+  using enum RandomWorkload::IndexMode;
+  for (const RandomWorkload::IndexMode index_mode : {kResident, kPaged}) {
+    RunSeeds(60, RunReplacedBlocksSeed, /*uses_intent_log=*/index_mode == kResident, index_mode);
+    ExpectCovered({"replaced_blocks_saved", "checkpoint_resumed", "device_full", "log_overflow"});
+  }
+}
+
 // Whatever the device does, Open fails or no block has older data.
 void RunDamageSeed(RandomWorkload& workload) {
   StoreHost& host = workload.GetHost();

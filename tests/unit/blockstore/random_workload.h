@@ -23,6 +23,8 @@ class RandomWorkload {
   void AllowDamage() { is_damage_allowed_ = true; }
   // From now on, mutations keep to the order of layers that RecordKind::kLost relies on.
   void KeepLayerOrder() { keeps_layer_order_ = true; }
+  // From now on, RunOperations calls BlockStore::EnableReplacedBlocks.
+  void KeepReplacedBlocks() { keeps_replaced_blocks_ = true; }
 
   void RunOperations(uint64_t count);
   void SetProperties();
@@ -70,6 +72,7 @@ class RandomWorkload {
   const uint64_t initial_lost_leaf_count_ = GetCoverageCounts()["blockstore.leaf_lost"];
   bool is_damage_allowed_ = false;
   bool keeps_layer_order_ = false;
+  bool keeps_replaced_blocks_ = false;
   uint64_t next_value_ = 1;
   ModelStore model_;
   ModelStore confirmed_model_;

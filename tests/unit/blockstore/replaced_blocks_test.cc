@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -11,6 +9,7 @@ class ReplacedBlocksTest : public StoreFixture, public testing::WithParamInterfa
   void SetUp() override {
     host.GetOptions().checkpoint_interval_bytes = 16 * kKiB;
     StoreFixture::SetUp();
+    GetStore().EnableReplacedBlocks();
     for (uint64_t block = 0; block < 64; ++block) WriteAfterWatermark(block, block + 1);
     if (GetParam()) GetStore().LimitIndexMemory(1);
     host.GetSimulation().RunFor(2s);
@@ -18,6 +17,29 @@ class ReplacedBlocksTest : public StoreFixture, public testing::WithParamInterfa
     old_records_.front().kind = RecordKind::kDamaged;
     WriteAfterWatermark(0, 100);
     host.GetSimulation().RunFor(1s);
+  }
+
+  void Restart() {
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    GetStore().EnableReplacedBlocks();
+  }
+
+  void Acknowledge(SegmentId segment) {
+    ReplicaProgress progress = GetStore().GetProgress(segment);
+    progress.acknowledged = progress.last;
+    GetStore().SetProgress(segment, progress);
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+
+  // The watermark stays at its present value.
+  Status WriteWithoutWatermark(uint64_t first_block, const std::string& data) {
+    const WriteStamp stamp = {{1, ++sequence}, GetStore().GetProgress(kSegment).acknowledged};
+    Status status = GetStore().Write(kSegment, stamp, first_block, AsBytes(data));
+    for (int count = 0; count < 3 && absl::IsUnavailable(status); ++count) {
+      host.GetSimulation().RunFor(100ms);
+      status = GetStore().Write(kSegment, stamp, first_block, AsBytes(data));
+    }
+    return status.ok() ? host.WaitDurable() : status;
   }
 
   // All earlier writes are acknowledged.
@@ -41,6 +63,17 @@ class ReplacedBlocksTest : public StoreFixture, public testing::WithParamInterfa
     for (uint64_t block = 0; block < block_count; ++block) WriteAfterWatermark(block, 200, {8, 0});
   }
 
+  void RunCheckpointsAndRestart() {
+    const uint64_t checkpoint_count = GetCoverageCounts()["blockstore.checkpoint_finished"];
+    for (int count = 0;
+         GetCoverageCounts()["blockstore.checkpoint_finished"] < checkpoint_count + 2; ++count) {
+      ASSERT_LT(count, 100);
+      WriteOtherSegment(100);
+    }
+    ASSERT_NO_FATAL_FAILURE(Restart());
+    WriteOtherSegment(8);
+  }
+
   std::string ReadReplacedData() {
     std::optional<std::string> data;
     GetStore().ReadReplacedRecords(
@@ -56,37 +89,109 @@ TEST_P(ReplacedBlocksTest, DataStaysOverRestartsUntilTheWriteIsAcknowledged) {
   for (int count = 0; count < 3; ++count) {
     WriteOtherSegment(8);
     EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
-    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    ASSERT_NO_FATAL_FAILURE(Restart());
   }
   WriteAfterWatermark(1, 101);
   EXPECT_TRUE(ReadReplacedData().empty());
 }
 
 TEST_P(ReplacedBlocksTest, DataStaysOverCheckpoints) {
-  // A whiteout raises the format version.
-  const BlockRecord whiteout{.kind = RecordKind::kWhiteout};
-  ASSERT_EQ(GetStore().Install({9, 0}, {0, 1}, {}, {&whiteout, 1}, {}, false), absl::OkStatus());
-  const uint64_t checkpoint_count = GetCoverageCounts()["blockstore.checkpoint_finished"];
-  WriteOtherSegment(1000);
-  ASSERT_GT(GetCoverageCounts()["blockstore.checkpoint_finished"], checkpoint_count + 1);
-  ASSERT_EQ(host.Restart(), absl::OkStatus());
-  WriteOtherSegment(8);
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
   EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
 }
 
-TEST_P(ReplacedBlocksTest, TrimmedDataStaysUntilItIsReleased) {
-  WriteAfterWatermark(0, 1);
-  TrimAfterWatermark({0, 64});
+TEST_P(ReplacedBlocksTest, DataStaysOverCheckpointsOfAnOverflowedLog) {
+  host.Close();
+  host.GetOptions().log_block_count = 1;
+  ASSERT_NO_FATAL_FAILURE(SetUp());
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  ASSERT_GT(GetCoverageCounts()["blockstore.log_overflow"], 0);
   EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
-  GetStore().ReleaseReplacedBlocks(kSegment, {1, sequence});
+}
+
+TEST_P(ReplacedBlocksTest, DataOfALargeTrimStaysUntilItIsAcknowledged) {
+  WriteAfterWatermark(0, 1);
+  TrimAfterWatermark(kAllBlocks);
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 64);
+  Acknowledge(kSegment);
   EXPECT_TRUE(ReadReplacedData().empty());
 }
 
-TEST_P(ReplacedBlocksTest, KnownBugLargeTrimKeepsNoData) {
+TEST_P(ReplacedBlocksTest, DataOfADeletedSnapshotStaysUnderAnUnacknowledgedWrite) {
   WriteAfterWatermark(0, 1);
-  TrimAfterWatermark(kAllBlocks);
-  const bool is_kept = !ReadReplacedData().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  GetStore().SetLayers(kSegment, {.head = 1, .snapshots = {0}});
+  ++sequence;
+  ASSERT_EQ(GetStore().Write(kSegment, {{1, sequence}, {1, sequence - 1}, /*layer=*/1}, 0,
+                             AsBytes(MakeBlocks(100))),
+            absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  GetStore().SetLayers(kSegment, {.head = 1});
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  Acknowledge(kSegment);
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 0);
+}
+
+TEST_P(ReplacedBlocksTest, DataStaysUnderAWhiteout) {
+  WriteAfterWatermark(0, 1);
+  ++sequence;
+  ASSERT_EQ(GetStore().WriteRecords(kSegment, {{1, sequence}, {1, sequence - 1}}, {0, 1},
+                                    {.records = {{.kind = RecordKind::kWhiteout}}}),
+            absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+}
+
+TEST_P(ReplacedBlocksTest, DataStaysBehindOver32MiBOfUnacknowledgedWrites) {
+  host.Close();
+  host.GetDrive().Enlarge(64 * kMiB);
+  ASSERT_NO_FATAL_FAILURE(SetUp());
+  WriteAfterWatermark(0, 1);
+  Acknowledge(kSegment);
+  for (int count = 0; count < 140; ++count)
+    ASSERT_EQ(WriteWithoutWatermark(1, MakeBlocks(1000, 64)), absl::OkStatus());
+  ASSERT_EQ(WriteWithoutWatermark(0, MakeBlocks(100)), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+}
+
+TEST_P(ReplacedBlocksTest, WriteWaitsInsteadOfReusingAKeptBlock) {
+  Status status;
+  for (int count = 0; count < 5000 && status.ok(); ++count)
+    status = WriteWithoutWatermark(1, MakeBlocks(1000));
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(GetStore().NeedsKeptBlocks());
+  ASSERT_NO_FATAL_FAILURE(Restart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  Acknowledge(kSegment);
+  EXPECT_EQ(WriteWithoutWatermark(1, MakeBlocks(1000)), absl::OkStatus());
+}
+
+TEST_P(ReplacedBlocksTest, ReleaseSurvivesARestart) {
+  TrimAfterWatermark({0, 64});
+  Acknowledge(kSegment);
+  ASSERT_NO_FATAL_FAILURE(Restart());
+  EXPECT_EQ(GetStore().GetKeptBlockCount(), 0);
+}
+
+TEST_P(ReplacedBlocksTest, DataOfAnEarlierRunStaysUntilTheGapCloses) {
+  ReplicaProgress progress = GetStore().GetProgress(kSegment);
+  progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
+  progress.last = progress.run_start = progress.acknowledged = {2, 0};
+  GetStore().SetProgress(kSegment, progress);
+  for (uint64_t count = 1; count <= 10; ++count) {
+    ASSERT_EQ(GetStore().Write(kSegment, {{2, count}, {2, count - 1}}, 1, AsBytes(MakeBlocks(7))),
+              absl::OkStatus());
+  }
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 2);
+  progress = GetStore().GetProgress(kSegment);
+  progress.gap.reset();
+  GetStore().SetProgress(kSegment, progress);
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Indexes, ReplacedBlocksTest, testing::Bool());
