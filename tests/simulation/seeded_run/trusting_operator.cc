@@ -37,7 +37,7 @@ std::set<std::string> ListUnprovenMembers(const Run& run, const pb::ClusterStatu
   return absl::StrSplit(problem->node(), ' ', absl::SkipEmpty());
 }
 
-// `server trust` needs feature level 3.
+// `server trust` of a storage server needs feature level 3.
 void FinishUpgrade(Run& run) {
   MarkCovered("operator: finished the upgrade");
   for (SimulatedNode* node : run.faults.ListNodes()) {
@@ -72,15 +72,19 @@ Task<> RunTrustingOperator(Run& run) {
     const bool lacks_witness =
         run.faults.ListMetadataNodes().size() == 1 &&
         response->status().up_server_count() < response->status().server_count();
-    if ((run.allows_trust || lacks_witness) && !waiting_members.empty() &&
-        waiting_members == earlier_members) {
+    const bool trusts_members = (run.allows_trust || lacks_witness) && !waiting_members.empty() &&
+                                waiting_members == earlier_members;
+    const bool is_upgraded = response->status().feature_level() >= kFeatureLevelV06;
+    if (trusts_members) {
+      // An upgrade restarts the gateways, and so cannot finish before the state is proven.
+      if (!is_upgraded) request.clear_trust_servers();
       request.mutable_trust_servers()->mutable_names()->Add(waiting_members.begin(),
                                                             waiting_members.end());
     }
     if (!request.has_trust_servers()) continue;
     waiting_members.clear();
     waiting_names.clear();
-    if (response->status().feature_level() < kFeatureLevelV06) {
+    if (!is_upgraded && !trusts_members) {
       FinishUpgrade(run);
       continue;
     }
