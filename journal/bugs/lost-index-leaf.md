@@ -34,8 +34,12 @@ With mutations in any layer, 5 of 1,500 seeds showed wrong content. They vanishe
 no write below an earlier record of its block, and no install that ends within a layer group. `RecordKind::kLost` states that rule.
 A lost record at the top of its group would tolerate the first, but a read through a deleted layer below it would then see zeros.
 
-Seed 1232 of that test fails `Open` with a damaged log, after recovery dropped an unconfirmed batch. The probable cause, not confirmed: the test damaged a leaf
-of that batch, which had ended a checkpoint, and the next batch had already reused the older log.
+About one seed in 2,000 failed `Open` with a damaged log. The test had damaged a leaf of the unconfirmed last batch, so recovery dropped that batch. It had ended a
+checkpoint, and the next batch had already reused the older log. Recovery now keeps the last batch, with its damage, if the state before it cannot be replayed.
+Freeing the log one batch later would also work, but changes the space accounting of full devices.
+
+Seeds 1684 and 8863 differed from the model after installs that repair never makes: one began within a layer group, and one lay below a trim of a replica without a gap.
+The workload now omits both, and seeds 0 to 11,999 pass.
 
 ## Found later
 

@@ -94,9 +94,10 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
   co_return co_await VerifyData(io, superblock, references, may_be_acknowledged);
 }
 
-// Returns the commit of the last batch that is complete or may have been confirmed.
+// Returns the commit of the last batch that is complete or may have been confirmed. It sets
+// `has_dropped_batch` if that is not the newest one, which requires `may_drop_batch`.
 Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock,
-                                           bool& has_dropped_batch) {
+                                           bool may_drop_batch, bool& has_dropped_batch) {
   const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
   const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
     return slots[sequence % kCommitSlotCount];
@@ -118,6 +119,7 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
     co_return newest;
   }
   if (absl::IsDataLoss(next_status)) co_return next_status;
+  if (!may_drop_batch) co_return newest;
   PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
                             co_await IsBatchComplete(io, superblock, newest));
   if (is_complete) co_return newest;
@@ -286,6 +288,35 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
   return std::move(builders[0]).Finish();
 }
 
+Task<Status> LoadStore(DeviceIo io, const BlockStoreOptions& options, bool may_drop_batch,
+                       RecoveredStore& store) {
+  std::optional<Location> damaged_location;
+  PETAL_CO_ASSIGN_OR_RETURN(store.superblock, co_await LoadSuperblock(io, damaged_location));
+  if (options.on_uuid) options.on_uuid(store.superblock.FormatUuid());
+  if (damaged_location.has_value()) {
+    MarkCovered("blockstore.superblock_repaired");
+    EncodeSuperblock(store.superblock, store.repairs[*damaged_location]);
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(
+      store.last,
+      co_await FindLastCommit(io, store.superblock, may_drop_batch, store.has_dropped_batch));
+  co_await ReadIntentLog(io, store);
+  OverlayDevice overlay(io.device, store.frame_blocks);
+  const DeviceIo replay_io = {io.loop, overlay};
+  const Commit& commit = store.last.commit;
+  const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
+  const size_t thread_count =
+      std::clamp<uint64_t>(replay_size / options.log_bytes_per_recovery_thread, 1, kMaxThreadCount);
+  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(replay_io, store, thread_count));
+  std::optional<FreeSpaceMap> free_space = FindFreeSpace(store, thread_count);
+  if (!IsValidCheckpoint(commit.checkpoint, store.state) || !free_space.has_value()) {
+    co_return absl::DataLossError("the log describes an inconsistent state");
+  }
+  store.free_space = *std::move(free_space);
+  ReserveParityTable(store);
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
@@ -294,29 +325,16 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
   auto store = std::make_unique<RecoveredStore>();
-  std::optional<Location> damaged_location;
-  PETAL_CO_ASSIGN_OR_RETURN(store->superblock, co_await LoadSuperblock(io, damaged_location));
-  if (options.on_uuid) options.on_uuid(store->superblock.FormatUuid());
-  if (damaged_location.has_value()) {
-    MarkCovered("blockstore.superblock_repaired");
-    EncodeSuperblock(store->superblock, store->repairs[*damaged_location]);
-  }
-  PETAL_CO_ASSIGN_OR_RETURN(
-      store->last, co_await FindLastCommit(io, store->superblock, store->has_dropped_batch));
-  co_await ReadIntentLog(io, *store);
-  OverlayDevice overlay(io.device, store->frame_blocks);
-  const DeviceIo replay_io = {io.loop, overlay};
-  const Commit& commit = store->last.commit;
-  const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
-  const size_t thread_count =
-      std::clamp<uint64_t>(replay_size / options.log_bytes_per_recovery_thread, 1, kMaxThreadCount);
-  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(replay_io, *store, thread_count));
-  std::optional<FreeSpaceMap> free_space = FindFreeSpace(*store, thread_count);
-  if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
-    co_return absl::DataLossError("the log describes an inconsistent state");
-  }
-  store->free_space = *std::move(free_space);
-  ReserveParityTable(*store);
+  const Status status = co_await LoadStore(io, options, /*may_drop_batch=*/true, *store);
+  if (status.ok()) co_return store;
+  if (!store->has_dropped_batch) co_return status;
+  // The batch may be durable and damaged. A torn successor can then have reused the log before it.
+  store = std::make_unique<RecoveredStore>();
+  const Status retry_status = co_await LoadStore(io, options, /*may_drop_batch=*/false, *store);
+  if (!retry_status.ok()) co_return status;
+  MarkCovered("blockstore.damaged_batch_kept");
+  spdlog::warn("keeping batch {} of a device with its damage, because the log before it is lost",
+               store->last.commit.batch_number);
   co_return store;
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "blockstore/device_format.h"
+#include "blockstore/index/block_index.h"
 #include "blockstore/index/layer_groups.h"
 
 namespace petal::blockstore {
@@ -169,6 +170,7 @@ void RandomWorkload::Zero(SegmentId segment) {
       !CheckAdmission(status, kTombstoneReserveBlockCount))
     return;
   ASSERT_EQ(status, absl::OkStatus());
+  if (GetReplica(segment).progress.IsComplete()) trims_without_gap_[segment].push_back(blocks);
   RecordMutation([=](ModelStore& model) { model.replicas[segment].Zero(stamp, blocks); });
 }
 
@@ -180,8 +182,10 @@ void RandomWorkload::Install(SegmentId segment) {
   if (random_.DrawChance(0.3)) layers.begin = DrawLiveLayer(segment);
   if (random_.DrawChance(0.3)) layers.end = layers.begin + random_.DrawBetween(1, 3);
   if (keeps_layer_order_) {
-    layers.begin = std::min(layers.begin, replica.layers.head);
+    layers.begin = GetLayerGroup(replica.layers, std::min(layers.begin, replica.layers.head)).begin;
     layers.end = GetLayerGroup(replica.layers, layers.end - 1).end;
+    const auto overlaps = [&](BlockRange trim) { return AreOverlapping(trim, blocks); };
+    if (std::ranges::any_of(trims_without_gap_[segment], overlaps)) layers.end = LayerRange().end;
   }
   const Layer max_layer = replica.layers.head + (keeps_layer_order_ ? 0 : 1);
   ModelRecords installed;

@@ -73,6 +73,8 @@ class RandomWorkload {
   bool is_damage_allowed_ = false;
   bool keeps_layer_order_ = false;
   bool keeps_replaced_blocks_ = false;
+  // Repair installs nothing below these trims, whose tombstones depend on the records below them.
+  std::map<SegmentId, std::vector<BlockRange>> trims_without_gap_;
   uint64_t next_value_ = 1;
   ModelStore model_;
   ModelStore confirmed_model_;

@@ -149,6 +149,40 @@ TEST_F(RecoveryTest, TornBatchNeverOverwritesTheLogOfTheBatchBefore) {
   EXPECT_GT(GetCoverageCounts()["blockstore.log_overflow"], 0);
 }
 
+TEST_F(RecoveryTest, DamagedLastBatchStaysIfTheLogBeforeItWasReused) {
+  host.GetOptions().checkpoint_interval_bytes = 0;
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  // A checkpoint then takes several batches.
+  for (DiskId disk = 100; disk < 400; ++disk) GetStore().SetProgress({disk, 0}, {});
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
+  uint64_t value = 1;
+  uint64_t first_index = 0;
+  uint64_t end_index = 0;
+  // Stops at an unconfirmed batch that has ended a checkpoint, and so has freed some log blocks.
+  while (end_index < first_index + 3) {
+    ASSERT_LT(value, 100);
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    first_index = ReadLastCommit().checkpoint.replay_start.position / kLogPayloadSize;
+    ASSERT_EQ(Write(1, MakeBlocks(++value)), absl::OkStatus());
+    for (int i = 0; i < 10; ++i) GetStore().SetProgress({100, 0}, {});
+    const uint64_t& flush_count = host.GetDrive().GetCounters().flush_count;
+    host.GetSimulation().RunUntil([&, count = flush_count] { return flush_count > count; }, 1s);
+    const Commit commit = ReadLastCommit();
+    end_index = std::min(commit.checkpoint.replay_start.position, commit.batch_begin.position) /
+                kLogPayloadSize;
+  }
+  host.Crash(CrashKind::kPowerLoss);
+  for (uint64_t index = first_index; index < end_index; ++index)
+    ReplaceBlock(kFirstLogLocation + index, {});
+  host.GetDrive().FlipBit(FindOffset(value));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    EXPECT_EQ(ReadValue(0), 1);
+    EXPECT_EQ(ReadValue(1), std::nullopt);
+  }
+  EXPECT_EQ(GetCoverageCounts()["blockstore.damaged_batch_kept"], 1);
+}
+
 // Stops halfway through a checkpoint of 40 replicas, each with a few log blocks of images.
 class UnfinishedCheckpointTest : public RecoveryTest {
  protected:
