@@ -13,6 +13,9 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 515399 | `88bdc675` | `disk create` is refused | As 511086. | test replaced |
 | 518316 | `88bdc675` | re-mirroring never ends | Segments had one or two stripes, and the planner counts the larger of a device's report and its slots' mean sizes. One device was too full by each measure, although a slot fitted. It now tries the reports alone, last. | fixed |
 | 522243 | `bba8056d` | a write gets `ENOSPC` after zeroing | The other disks filled the cluster. The episode missed that, because `disk list` showed 0 used bytes for a disk between a move and the next report. It now keeps the last estimate. | fixed |
+| 522655 | `bba8056d` | re-mirroring never ends | Four segments were twice as large as the mean that spares reserve. Their spare filled its device, and two copies then each waited for the space of the other's surplus replica. | known issue |
+| 522818, 522854, 525104 | `bba8056d` | no intact copy of a block | A lost index leaf beside an absent server. | open |
+| 525118 | `bba8056d` | a write has one copy | The checker was wrong. The only metadata server died 5 ms after a new server's start, which it counted as registered. [No gateway can know](bugs/isolated-gateway-misses-added-server.md#what-the-gateway-cannot-know) of that server. | checker corrected |
 
 ## The replaced tests
 

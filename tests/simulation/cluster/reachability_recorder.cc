@@ -6,6 +6,7 @@
 
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/environment/simulated_network.h"
+#include "storage/store_properties.pb.h"
 
 namespace petal {
 namespace {
@@ -30,6 +31,14 @@ bool CanStoreWrites(StorageNode& node) {
   return !node.GetProcess().IsPaused() && node.GetStores().size() == node.GetDrives().size() &&
          std::ranges::all_of(node.GetStores(), is_store_healthy) &&
          std::ranges::all_of(node.GetDrives(), IsDriveHealthy);
+}
+
+// A store records the installation's ID once its server has registered.
+bool HasRegistered(const StorageNode& node) {
+  return std::ranges::any_of(node.GetStores(), [](const BlockStore* store) {
+    pb::StoreProperties properties;
+    return properties.ParseFromString(store->GetProperties()) && properties.installation_id() != 0;
+  });
 }
 
 // Whether running nodes of any role could pass the address of `server` on to `gateway`. See
@@ -76,7 +85,10 @@ void ReachabilityRecorder::TakeSample() {
     return leader != nullptr && !leader->GetProcess().IsPaused() && has_link(node, *leader);
   };
   for (const StorageNode& server : cluster_.GetStorageNodes()) {
-    if (server.IsRunning() && reaches_leader(server)) registered_servers_.insert(server.GetName());
+    if (!registered_servers_.contains(server.GetName()) && reaches_leader(server) &&
+        HasRegistered(server)) {
+      registered_servers_.insert(server.GetName());
+    }
   }
   for (GatewayNode& gateway : cluster_.GetGatewayNodes()) {
     const bool has_leader = reaches_leader(gateway);

@@ -12,7 +12,8 @@ namespace petal {
 class SimulatedCluster;
 
 // Samples which healthy storage servers each gateway reaches, itself or through the leader's
-// report. It reads only the injected faults, and no belief of any node.
+// report. It reads the injected faults and whether a server has registered, and no node's view of
+// a failure.
 class ReachabilityRecorder {
  public:
   ReachabilityRecorder(Simulation& simulation, SimulatedCluster& cluster, EventLoop& loop);
@@ -39,7 +40,7 @@ class ReachabilityRecorder {
   SimulatedCluster& cluster_;
   // By the names of the gateway and of the server.
   std::map<std::string, std::map<std::string, Period>> periods_;
-  // The servers that have had a link to a running leader.
+  // The servers that have registered, and have had a link to a running leader.
   std::set<std::string> registered_servers_;
   Timer timer_;
 };
