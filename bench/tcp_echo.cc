@@ -1,6 +1,6 @@
 // The control for runs on many machines: the message sizes, arrival process and fan-out of
 // `petal bench --rate` over plain TCP and epoll, without TLS, storage or petal's event loop. A read
-// is one exchange with a long reply. A write is two exchanges with long requests.
+// is one exchange with a long reply. A write is one exchange with a long request for each copy.
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -154,8 +154,8 @@ class Poller {
 class EchoClient {
  public:
   EchoClient(const BenchOptions& options, const std::vector<std::string>& servers,
-             uint32_t connection_count)
-      : options_(options), random_(options.seed) {
+             uint32_t connection_count, int copy_count)
+      : options_(options), copy_count_(copy_count), random_(options.seed) {
     const size_t first_index = random_() % servers.size();
     for (uint32_t index = 0; index < connection_count; ++index) {
       const sockaddr_in address = ParseAddress(servers[(first_index + index) % servers.size()]);
@@ -199,7 +199,7 @@ class EchoClient {
 
   void SendOperation(Time due_time) {
     const bool is_read = random_.DrawFraction() < options_.workload.read_fraction;
-    const int request_count = is_read ? 1 : 2;
+    const int request_count = is_read ? 1 : copy_count_;
     operations_[++last_operation_id_] = {due_time, is_read, request_count};
     for (int index = 0; index < request_count; ++index) {
       poller_.QueueMessage(*connections_[random_.DrawBelow(connections_.size())],
@@ -217,6 +217,7 @@ class EchoClient {
   }
 
   const BenchOptions& options_;
+  const int copy_count_;
   Random random_;
   Poller poller_;
   std::vector<Connection*> connections_;
@@ -231,6 +232,7 @@ int RunCommand(int argc, char** argv) {
   std::vector<std::string> servers;
   std::vector<double> rates = {1000};
   uint32_t connection_count = 100;
+  int copy_count = 2;
   int64_t start_unix_s = 0;
   int64_t duration_s = 10;
   CLI::App app("Exchanges petal's message sizes over plain TCP; prints a `petal bench` report");
@@ -239,6 +241,7 @@ int RunCommand(int argc, char** argv) {
   mode->add_option("--servers", servers, "Send to these addresses")->delimiter(',');
   mode->require_option(1);
   app.add_option("--connections", connection_count, "Over all servers")->check(CLI::PositiveNumber);
+  app.add_option("--copies", copy_count, "Exchanges for each write")->check(CLI::Range(2, 3));
   app.add_option("--rate", rates, "As in petal bench")->delimiter(',')->check(CLI::PositiveNumber);
   app.add_option("--start-at", start_unix_s, "Unix time at which the 3 s of warm-up start");
   app.add_option("--duration", duration_s, "In seconds")->check(CLI::Range(1, 100'000));
@@ -248,7 +251,7 @@ int RunCommand(int argc, char** argv) {
   options.SetRates(rates);
   options.start_at = std::chrono::seconds(start_unix_s);
   options.duration = std::chrono::seconds(duration_s);
-  const Measurements result = EchoClient(options, servers, connection_count).RunLoad();
+  const Measurements result = EchoClient(options, servers, connection_count, copy_count).RunLoad();
   fmt::print("{}\n", BuildReport(options, result).dump());
   return result.failures.messages.empty() ? 0 : 1;
 }

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from fleet import control, layout, processes, report, runner, scenarios
+from fleet import control, layout, monitor, processes, report, runner, scenarios
 from harness.errors import exit_on_error
 
 
@@ -49,6 +49,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.add_argument("rates", type=int, nargs="+", help="requests a second over all hosts")
     command.add_argument("--tcp-echo", default="tcp_echo", help="the binary")
     command.add_argument("--connections", type=int, required=True, help="over all hosts")
+    command.add_argument("--copies", type=int, default=2, help="exchanges for each write")
     command.add_argument("--step-seconds", type=int, default=5, help="for each rate")
 
     command = add_command("measure", runner.measure_scenarios)
@@ -63,6 +64,9 @@ def create_parser() -> argparse.ArgumentParser:
                          help="multiplies the scenarios' times")
     command.add_argument("--external-faults", action="store_true",
                          help="leave out the steps that `schedule` marks as machine faults")
+
+    command = add_command("monitor", monitor.resume_recording)
+    command.add_argument("--until", type=int, required=True, help="a Unix time")
 
     command = add_command("schedule", scenarios.print_schedule)
     command.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)

@@ -35,6 +35,7 @@ def run_control(options: argparse.Namespace) -> None:
                 clients[node] = subprocess.Popen([
                     options.tcp_echo, f"--servers={','.join(addresses.values())}",
                     f"--connections={options.connections // len(generators)}",
+                    f"--copies={options.copies}",
                     f"--rate={divide_rates(options.rates, len(generators))}",
                     f"--start-at={connect_time}", f"--duration={phases[-1].end_s}",
                     f"--seed={generators.index(node) + 1}"], stdout=report)

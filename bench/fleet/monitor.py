@@ -1,7 +1,9 @@
 """Records what a host does to any program: stalls, stolen time, flush latency and lost packets."""
 
+import argparse
 import contextlib
 import json
+import math
 import mmap
 import os
 import statistics
@@ -71,7 +73,7 @@ def record_host(host: Host, start_time: float, duration_s: int) -> None:
     if "storage" in groups:
         threading.Thread(target=probe_flushes, args=(options.run_directory, flushes_ms),
                          daemon=True).start()
-    with (options.output_directory / f"{options.host}.host").open("w", buffering=1) as output:
+    with (options.output_directory / f"{options.host}.host").open("a", buffering=1) as output:
         for second in range(duration_s):
             pids = [pid for node in host.nodes if (pid := host.find_pid(node)) is not None]
             before = read_counters(pids)
@@ -84,6 +86,12 @@ def record_host(host: Host, start_time: float, duration_s: int) -> None:
                 "unix_s": start_time + second, "stall_ms": round(stall_ms, 1),
                 "flushes_ms": flushes_ms[:flush_count]}), file=output)
             del flushes_ms[:flush_count]
+
+
+def resume_recording(options: argparse.Namespace) -> None:
+    """Records this host as `measure` did, before a real power loss ended that command."""
+    start_time = math.ceil(options.start_at)
+    record_host(Host(options), start_time, options.until - start_time)
 
 
 def format_group(hosts: dict[str, list[dict[str, Any]]]) -> str:
