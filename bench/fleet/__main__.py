@@ -53,7 +53,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.add_argument("--step-seconds", type=int, default=5, help="for each rate")
 
     command = add_command("measure", runner.measure_scenarios)
-    command.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
+    command.add_argument("scenarios", nargs="+", help=scenarios.SCENARIO_SYNTAX)
     command.add_argument("--rate", type=int, default=600_000,
                          help="requests a second over all hosts")
     command.add_argument("--disks", type=int, default=3000, help="over all hosts")
@@ -69,7 +69,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.add_argument("--until", type=int, required=True, help="a Unix time")
 
     command = add_command("schedule", scenarios.print_schedule)
-    command.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
+    command.add_argument("scenarios", nargs="+", help=scenarios.SCENARIO_SYNTAX)
 
     command = add_command("usage", processes.print_usage)
     command.add_argument("--seconds", type=float, default=5)

@@ -1,11 +1,13 @@
 """The phases and faults of a run. Scenarios can follow one another on the same cluster."""
 
 import argparse
+import re
 from dataclasses import dataclass, field
 from typing import Iterable, NamedTuple
 
 from fleet.figures import Phase
 from fleet.processes import Step, parse_step
+from harness.errors import BenchmarkError
 
 # The duration of every phase is a multiple of this.
 RATE_STEP_SECONDS = 5
@@ -50,6 +52,7 @@ SCENARIOS = {
     "repairs": [PhasePlan(f"repair {index + 1}", 30, f"2:remove:storage-{index}",
                           f"0:destroy:storage-{index}") for index in range(3)],
 }
+SCENARIO_SYNTAX = f"NAME or NAME@RATE_FACTOR, where NAME is {', '.join(SCENARIOS)}"
 
 
 @dataclass
@@ -64,6 +67,17 @@ class Schedule:
     duration_s: float = 0
 
 
+def get_plans(scenario: str) -> list[PhasePlan]:
+    """`scenario` is NAME, or NAME@FACTOR to multiply its rate."""
+    name, _, factor = scenario.partition("@")
+    if name not in SCENARIOS or not re.fullmatch(r"(\d+(\.\d+)?)?", factor):
+        raise BenchmarkError(f"expected {SCENARIO_SYNTAX}, found {scenario!r}")
+    if not factor:
+        return SCENARIOS[name]
+    return [plan._replace(name=f"{plan.name}, at {float(factor):.0%}",
+                          rate_factor=plan.rate_factor * float(factor)) for plan in SCENARIOS[name]]
+
+
 def build_schedule(scenario_names: Iterable[str], time_scale: float = 1) -> Schedule:
     schedule = Schedule()
 
@@ -71,7 +85,7 @@ def build_schedule(scenario_names: Iterable[str], time_scale: float = 1) -> Sche
         return [step._replace(offset_s=schedule.duration_s + time_scale * step.offset_s)
                 for step in map(parse_step, text.split())]
 
-    for plan in (plan for name in scenario_names for plan in SCENARIOS[name]):
+    for plan in (plan for name in scenario_names for plan in get_plans(name)):
         end_s = round(schedule.duration_s + time_scale * plan.duration_s, 3)
         schedule.phases.append(Phase(plan.name, schedule.duration_s, end_s))
         schedule.steps += parse_steps(plan.steps)

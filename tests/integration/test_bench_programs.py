@@ -136,16 +136,17 @@ def fleet(directory):
 
 def test_fleet_control(fleet):
     fleet.run_command("control", 100, 200, "--tcp-echo", PETAL_BINARY.with_name("tcp_echo"),
-                      "--connections=12", "--step-seconds=2")
+                      "--connections=12", "--copies=3", "--step-seconds=2")
     assert re.search(r"\| control at 200 \| [1-9]", fleet.run_command("report"))
 
 
 def test_fleet_verifies_three_copies_through_every_fault(fleet):
     fleet.run_command(
-        "measure", "steady", "server-loss", "growth", "double-loss", "pauses", "leader-loss",
+        "measure", "steady@0.5", "server-loss", "growth", "double-loss", "pauses", "leader-loss",
         "rack-loss", "power-loss", "load-steps", "--rate=200", "--disks=4", "--setup-seconds=4",
         "--time-scale=0.05", "--bench-arguments=--copies 3 --disk-size 1M --working-set 1M")
     report = fleet.run_command("report")
+    assert "| steady, at 50% |" in report
     assert "| 250% of the rate |" in report
     assert "1 reports; wrong_reads 0, io_errors 0, unanswered 0, dropped 0" in report
 
