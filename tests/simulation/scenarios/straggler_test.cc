@@ -1,5 +1,7 @@
 // A server or device that is slow is bypassed and named, and noise bypasses few.
 
+#include <gtest/gtest-spi.h>
+
 #include "runtime/future.h"
 #include "simulation/scenarios/closed_loop.h"
 #include "simulation/scenarios/loaded_scenario.h"
@@ -73,6 +75,18 @@ TEST_F(StragglerTest, ServerWithAddedDelay) {
     for (const SimulatedNode* node : cluster_.ListNodes())
       network_.SetLinkLatency("storage-0", node->GetName(), 25ms);
   });
+}
+
+// The server's network carries 80% of its requests, so their backlog grows by 0.2 s each second.
+// Replies keep arriving, and the leader's idle connection has no backlog.
+TEST_F(StragglerTest, KnownBugServerWithASaturatedNetworkStaysInUse) {
+  StartLoad();
+  for (Duration backlog = 0ms; backlog < 2s; backlog += 1ms) {
+    network_.SetLinkLatency("gateway-0", "storage-0", backlog);
+    simulation_.RunFor(5ms);
+  }
+  const double stall_ms = MeasureStallMs(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_ms, 1000), "stall_ms");
 }
 
 TEST_F(StragglerTest, ServerWithPacketLoss) {
