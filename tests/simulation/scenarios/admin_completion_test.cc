@@ -55,6 +55,42 @@ TEST_F(AdminCompletionTest, RepairIsRelayedByTheReplacementOfAMetadataServer) {
   ASSERT_OK(WaitForState(*right_, "current"));
 }
 
+class QueuedCreationTest : public Scenario {
+ protected:
+  // More than the number of idempotency keys that the global state remembers.
+  static constexpr uint64_t kQueueLength = 4200;
+
+  QueuedCreationTest()
+      : Scenario({.metadata_count = 1, .storage_count = 4, .drive_size = 2 * kGiB}) {}
+
+  Task<> CreateDisk(std::string name, uint64_t idempotency_key) {
+    pb::AdminRequest request = MakeAdminRequest(
+        "create_disk", fmt::format("name: '{}' slot_count: 2 size_bytes: {}", name, kDiskSize));
+    request.set_idempotency_key(idempotency_key);
+    const SimulatedCluster::AdminResult result = co_await cluster_.SendAdminRequest(request);
+    status_.Update(result.status());
+    ++completed_count_;
+  }
+
+  Status status_;
+  uint64_t completed_count_ = 0;
+  TaskScope requests_;
+};
+
+TEST_F(QueuedCreationTest, RepetitionsSucceedBehindALongQueue) {
+  requests_.Spawn(CreateDisk("applied", 1));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return completed_count_ == 1; }, 1s));
+  // The leader receives all requests together, in about this order.
+  network_.GetOptions().max_jitter = 0us;
+  requests_.Spawn(CreateDisk("queued", 2));
+  for (uint64_t index = 0; index < kQueueLength; ++index)
+    requests_.Spawn(CreateDisk(fmt::format("other-{}", index), 3 + index));
+  requests_.Spawn(CreateDisk("applied", 1));
+  requests_.Spawn(CreateDisk("queued", 2));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return completed_count_ == kQueueLength + 4; }, 1min));
+  ASSERT_OK(status_);
+}
+
 using LeaderPathTest = Scenario;
 
 TEST_F(LeaderPathTest, LeaderBehindAnMtuMismatchIsReplaced) {

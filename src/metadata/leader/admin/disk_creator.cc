@@ -40,7 +40,14 @@ StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
 
 Future<Status> DiskCreator::CreateDisk(pb::Command command) {
   Future<Status> created(context_.node.loop);
-  waiting_.push_back({std::move(command), created.GetSetter()});
+  const uint64_t key = command.admin().request().idempotency_key();
+  if (context_.state.HasSeenKey(key)) {
+    created.GetSetter()(absl::OkStatus());
+    return created;
+  }
+  const auto [entry, is_new] = callbacks_.try_emplace(key);
+  entry->second.emplace_back(created.GetSetter());
+  if (is_new) waiting_.push_back(std::move(command));
   if (runner_.GetTaskCount() == 0) runner_.Spawn(RunBatches());
   return created;
 }
@@ -48,29 +55,28 @@ Future<Status> DiskCreator::CreateDisk(pb::Command command) {
 Task<> DiskCreator::RunBatches() {
   while (!waiting_.empty()) {
     const Semaphore::Permit lock = co_await placement_lock_.Acquire();
-    for (Creation& creation : PlaceNextBatch()) {
-      commits_.Spawn(CommitCreation(std::move(creation), lock));
+    for (pb::Command& command : PlaceNextBatch()) {
+      commits_.Spawn(CommitCreation(std::move(command), lock));
     }
   }
 }
 
-std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
+std::vector<pb::Command> DiskCreator::PlaceNextBatch() {
   const GlobalState& state = context_.state;
-  std::vector<Creation> batch;
+  std::vector<pb::Command> batch;
   DiskId last_disk = state.last_disk_id;
   for (; !waiting_.empty() && batch.size() < kMaxBatchSize; waiting_.pop_front()) {
-    Creation& creation = waiting_.front();
-    pb::Command::Admin& admin = *creation.command.mutable_admin();
+    pb::Command::Admin& admin = *waiting_.front().mutable_admin();
     const StatusOr<Mutation> mutation = PrepareAdminCommand(state, admin);
     if (!mutation.ok() || !*mutation) {
-      creation.on_done(mutation.status());
+      CompleteCreation(admin.request().idempotency_key(), mutation.status());
       continue;
     }
     const auto ring = ChooseRing(context_, last_disk + 1, admin.request().create_disk());
     const Status admission =
         ring.ok() ? AdmitDiskReplicas(state, context_.placement, *ring) : ring.status();
     if (!admission.ok()) {
-      creation.on_done(admission);
+      CompleteCreation(admin.request().idempotency_key(), admission);
       continue;
     }
     // The next choice must see this disk. If its command is refused, so is any that uses its new
@@ -81,7 +87,7 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
     admin.mutable_new_template_servers()->Add(ring->new_template_servers.begin(),
                                               ring->new_template_servers.end());
     admin.mutable_slots()->Add(ring->slots.begin(), ring->slots.end());
-    batch.push_back(std::move(creation));
+    batch.push_back(std::move(waiting_.front()));
   }
   // Only commands may change the placement for longer than this call.
   for (; last_disk != state.last_disk_id; --last_disk)
@@ -89,10 +95,16 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
   return batch;
 }
 
-Task<> DiskCreator::CommitCreation(Creation creation, Semaphore::Permit lock) {
-  const Status status = co_await context_.log.Commit(std::move(creation.command));
+Task<> DiskCreator::CommitCreation(pb::Command command, Semaphore::Permit lock) {
+  const uint64_t key = command.admin().request().idempotency_key();
+  const Status status = co_await context_.log.Commit(std::move(command));
   lock.reset();
-  creation.on_done(status);
+  CompleteCreation(key, status);
+}
+
+void DiskCreator::CompleteCreation(uint64_t idempotency_key, const Status& status) {
+  const auto entry = callbacks_.extract(idempotency_key);
+  for (const auto& on_done : entry.mapped()) on_done(status);
 }
 
 }  // namespace petal
