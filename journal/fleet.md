@@ -13,6 +13,11 @@
 
 The first is answered. The others take one run on 174 machines with 1,220 cores. Before it, a few machines of one core check the scripts, the real partition and the real power loss.
 
+## Run 1
+
+The machines could not carry the load, and the control was spoiled, so questions 2 and 4 stayed open. A second run spreads the servers and gateways over more machines,
+leaves out the slowest, and injects the faults at half the rate first. That separates petal's stalls from the machines' overload.
+
 ## The rehearsal
 
 One host, 127.0.0.1, had every group: 5 metadata servers, 240 storage servers in six racks, 20 joining, 400 gateways and 4 generators. It needs about 50 GB of memory.
