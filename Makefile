@@ -5,7 +5,8 @@
 #   make stop    stop that cluster, and keep its data
 #   make package the Debian package, in build/
 #   make install install under PREFIX, which is /usr/local by default
-#   make test    every test, also under ASan and UBSan, a short run of each fuzzer, and make lint
+#   make test    every test, also under ASan and UBSan, a short run of each fuzzer and benchmark,
+#                and make lint
 #   make lint    clang-format, clang-tidy, flake8, mypy and shellcheck; FILES="A B" or
 #                SINCE=COMMIT limits them to those files or to the files changed since COMMIT
 
@@ -20,14 +21,14 @@ CLUSTER_OPTIONS ?= --servers 4 --device-size 16G
 
 PETAL = build/petal --config "$(CLUSTER_DIRECTORY)/petal.toml"
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
-PYTEST = /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests
+PYTEST = /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) -m "not benchmark_program" tests
 CONFIGURE = cmake -S . -G Ninja -DPETAL_UNITY=ON \
 	$(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
 	$(if $(shell command -v mold),-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
 
 .PHONY: build package install run stop test test-release test-sanitize test-fuzz lint \
 	build-release build-sanitize build-fuzz unit-release unit-sanitize integration-release \
-	integration-sanitize build-packages test-packages build-old-releases
+	integration-sanitize test-benchmarks build-packages test-packages build-old-releases
 .NOTPARALLEL:
 
 build: build-packages
@@ -86,6 +87,10 @@ integration-sanitize: build-sanitize build-old-releases
 test-fuzz: build-fuzz
 	rm -rf build-fuzz/tests/fuzz/corpus
 	$(CTEST) --test-dir build-fuzz/tests/fuzz
+
+test-benchmarks: build-release
+	PETAL_BINARY=build/petal /usr/bin/python3 -m pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) \
+		-m benchmark_program tests
 
 # clang-tidy compiles each file alone, and so finds the missing includes that a unity build hides.
 lint: test-packages

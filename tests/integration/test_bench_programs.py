@@ -77,13 +77,11 @@ def test_every_program_is_listed():
     assert {*scripts, *targets} == {*RUNS, *OTHER_PROGRAMS}
 
 
+@pytest.mark.benchmark_program
 @pytest.mark.parametrize("name", RUNS)
 def test_program_prints_its_figures(directory, name):
     arguments, pattern = RUNS[name]
     script = BENCH_DIRECTORY / name
-    if script.is_file() and "PETAL_TEST_BENCH" not in os.environ:
-        assert "usage:" in run_checked(script, "--help")
-        pytest.skip("ran only --help; on an idle machine, set PETAL_TEST_BENCH=1")
     with reserve_ports() as port:
         output = run_checked(
             script if script.is_file() else PETAL_BINARY.with_name(name),
