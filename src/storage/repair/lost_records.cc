@@ -107,11 +107,15 @@ bool HasContent(const RecordBatch& witness, const SegmentConfig& config, Visible
              max_change;
 }
 
-// Returns whether a hole of a replica that has every write up to `synced` is only that of a new
-// disk.
-bool PrecedesFirstWrite(const ReplicaProgress& progress, Version synced) {
+// Returns whether a hole at `key` tells nothing: the replica has skipped every write of the block,
+// or has only the state of a new segment.
+bool PrecedesFirstWrite(const RecordBatch& replica, VisibleBlock key) {
+  const ReplicaProgress& progress = replica.progress;
+  const Version synced = FindSyncedVersion(replica, key);
+  const bool has_earlier_write = FindLastWrite(replica, key) != Version() ||
+                                 (progress.horizon != Version() && progress.horizon <= synced);
   return synced == Version() || (synced.sequence == 0 && progress.gap &&
-                                 (progress.gap->StartedEmpty() || progress.horizon == Version()));
+                                 progress.gap->StartedEmpty() && !has_earlier_write);
 }
 
 // Returns false if `witness` provably lacks the content of `key` that `target` has lost.
@@ -119,8 +123,7 @@ bool MayHaveContent(const RecordBatch& target, const RecordBatch& witness,
                     const SegmentConfig& config, VisibleBlock key, Version write_bound) {
   const std::optional<BlockRecord> record = FindVisibleRecord(witness, key);
   const Version synced = FindSyncedVersion(witness, key);
-  if (record ? record->kind == RecordKind::kLost : PrecedesFirstWrite(witness.progress, synced))
-    return false;
+  if (record ? record->kind == RecordKind::kLost : PrecedesFirstWrite(witness, key)) return false;
   // `disk recover` has already taken what it could.
   if (synced.generation < config.reset_generation &&
       write_bound <= Version{config.reset_generation, 0})
@@ -168,6 +171,10 @@ std::vector<BlockRange> ListLostBlocks(std::span<const BlockRecord> records) {
 }
 
 void ApplyHistoryToLostRecords(RecordBatch& batch) {
+  std::erase_if(batch.records.records, [&](const BlockRecord& record) {
+    return record.kind == RecordKind::kLost &&
+           IsProvablyAbsent(batch, GetVisibleBlock(record, batch.layers));
+  });
   for (BlockRecord& record : batch.records.records) {
     if (record.kind != RecordKind::kLost) continue;
     record.checksum =

@@ -12,7 +12,8 @@ namespace petal {
 std::vector<BlockRange> ListLostBlocks(std::span<const BlockRecord> records);
 
 // Lowers the version bound of each kLost record of `batch` to what its change log shows, which
-// makes the record valid on another replica. The batch needs its history.
+// makes the record valid on another replica. Removes those that a spare provably never had. The
+// batch needs its history.
 void ApplyHistoryToLostRecords(RecordBatch& batch);
 
 // What happens to a kLost record if another replica's content is neither provably the same nor

@@ -37,10 +37,12 @@ Task<StatusOr<RecordBatch>> FetchForReplica(Replica& replica, RepairSource sourc
       RecordBatch batch, co_await FetchRecords(replica.GetStore(), source, replica.GetId(), ranges,
                                                urgency, content, accepts_logged_writes));
   replica.ApplyLayers(batch.layers);
-  if (content == FetchContent::kData && !ListLostBlocks(batch.records.records).empty()) {
-    PETAL_CO_ASSIGN_OR_RETURN(
-        batch, co_await FetchForReplica(replica, source, ranges, urgency,
-                                        FetchContent::kDataAndHistory, accepts_logged_writes));
+  const bool lacks_history = content == FetchContent::kData || content == FetchContent::kIndex;
+  if (lacks_history && !ListLostBlocks(batch.records.records).empty()) {
+    content = content == FetchContent::kData ? FetchContent::kDataAndHistory
+                                             : FetchContent::kIndexAndHistory;
+    PETAL_CO_ASSIGN_OR_RETURN(batch, co_await FetchForReplica(replica, source, ranges, urgency,
+                                                              content, accepts_logged_writes));
     PETAL_CO_RETURN_IF_ERROR(
         co_await SubstituteOwnRecords(replica, UnprovenContent::kReject, batch));
   }

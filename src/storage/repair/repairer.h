@@ -19,7 +19,8 @@ struct InstallBatch : RecordBatch {
 void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end);
 
 // As FetchRecords. It also applies the source's layers to `replica`, because the source has freed
-// the records that only its deleted snapshots saw. With data, it applies SubstituteOwnRecords.
+// the records that only its deleted snapshots saw. Unless asked for the history, it applies
+// SubstituteOwnRecords.
 Task<StatusOr<RecordBatch>> FetchForReplica(Replica& replica, RepairSource source,
                                             std::span<const BlockRange> ranges,
                                             RepairUrgency urgency,

@@ -123,6 +123,7 @@ Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> s
             co_await FetchRecords(store, sources[index], replica.GetId(), std::span(&rest, 1),
                                   RepairUrgency::kBlocking, FetchContent::kIndexAndHistory));
         replica.ApplyLayers(batch.layers);
+        ApplyHistoryToLostRecords(batch);
         plan.last = std::max(plan.last, batch.progress.last);
       }
       blocks.end = std::min(blocks.end, batch.ranges.back().end);

@@ -114,6 +114,21 @@ TEST_F(LostLeafTest, FormerSpareRestoresTheWritesOfItsEarlierRun) {
   CheckRestoration();
 }
 
+TEST_F(LostLeafTest, KnownBugBlockWaitsIfThePeerHasAnAbandonedWriteOfIt) {
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  right_->Kill();
+  CrashOwner();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  right_->Start();
+  simulation_.RunFor(70s);
+  EXPECT_EQ(GetState(*right_), "syncing");
+  ASSERT_OK(RunRequest(kReadSecondBlock));
+  ASSERT_OK(RunRequest(kReadLaterStripes));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunRequest(kReadFirstBlock, 20s)));
+}
+
 class LostLeafWithShortLogTest : public LostLeafTest {
  protected:
   explicit LostLeafWithShortLogTest(size_t storage_count = ClusterConfig().storage_count)
@@ -133,6 +148,18 @@ class LostLeafWithShortLogTest : public LostLeafTest {
     simulation_.RunFor(6s);
     ASSERT_TRUE(HasReached("storage.change_log_overflow"));
   }
+
+  void StartMergeWithUnprovenBlocks() {
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteEvenBlocks());
+    ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*FindReplica("spare")));
+    left_->Kill();
+    right_->Start();
+    ASSERT_OK(RunRequest(kReadLaterStripes));
+    EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
+    EXPECT_TRUE(HasReached("repair.merge_skips_unproven_block"));
+    EXPECT_EQ(GetState(*right_), "merging");
+  }
 };
 
 TEST_F(LostLeafWithShortLogTest, PeerRestoresALeafFromBeforeItsAbsence) {
@@ -151,17 +178,17 @@ TEST_F(LostLeafWithShortLogTest, SpareShowsWhichBlocksThePeerMayRestore) {
 }
 
 TEST_F(LostLeafWithShortLogTest, MergeKeepsTheBlocksThatTheSpareMayNotHaveHad) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteEvenBlocks());
-  ASSERT_NO_FATAL_FAILURE(DestroyLeavesAfterOverflow(*FindReplica("spare")));
-  left_->Kill();
-  right_->Start();
-  ASSERT_OK(RunRequest(kReadLaterStripes));
-  EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
-  EXPECT_TRUE(HasReached("repair.merge_skips_unproven_block"));
-  EXPECT_EQ(GetState(*right_), "merging");
+  ASSERT_NO_FATAL_FAILURE(StartMergeWithUnprovenBlocks());
   left_->Start();
   CheckRestoration();
+}
+
+TEST_F(LostLeafWithShortLogTest, DiskRecoveryEndsAMergeWithUnprovenBlocks) {
+  ASSERT_NO_FATAL_FAILURE(StartMergeWithUnprovenBlocks());
+  simulation_.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  ASSERT_OK(RunRequest(kReadSecondBlock));
+  ASSERT_OK(RunRequest(kReadLaterStripes));
 }
 
 class LostLeafWithoutSpareTest : public LostLeafWithShortLogTest {
@@ -235,6 +262,52 @@ TEST_F(LostLeafTest, MergeFromASpareWithALostLeafLosesNothing) {
   EXPECT_FALSE(RunRequest(kReadFirstBlock, 5s).ok());
   left_->Start();
   CheckRestoration();
+}
+
+// `right_` has an abandoned write of the fourth block. The spare has lost the leaf of that block,
+// which it has never had, and `left_` is down.
+class LostLeafOfSpareTest : public LostLeafTest {
+ protected:
+  static constexpr DiskRequest kReadFourthBlock{RequestKind::kRead, 3 * kBlockSize};
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(LostLeafTest::SetUp());
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteEvenBlocks());
+    const StorageNode& spare = *FindReplica("spare");
+    ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(spare));
+    network_.SetLinkLatency(right_->GetName(), left_->GetName(), 100ms);
+    right_->Start();
+    ASSERT_OK(WaitForState(*right_, "syncing"));
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+    network_.BlockLink(GetGateway(0).GetName(), spare.GetName());
+    ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, kReadFourthBlock.offset}));
+    right_->Kill();
+    CrashOwner();
+    GetGateway(0).Start();
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest(kReadFourthBlock));
+    ASSERT_TRUE(GetProgress(spare).HoldsOnlyRun());
+    left_->Kill();
+  }
+};
+
+TEST_F(LostLeafOfSpareTest, SealedMergeWaitsInsteadOfKeepingTheAbandonedWrite) {
+  GetGateway(0).Kill();
+  right_->Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(RunRequest(kReadFourthBlock, 5s).ok());
+  left_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LostLeafOfSpareTest, DiskRecoveryKeepsTheBlocksThatTheSpareNeverHad) {
+  right_->Start();
+  simulation_.RunFor(10s);
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  EXPECT_TRUE(HasReached("metadata.accept_data_loss"));
+  ASSERT_OK(RunRequest(kReadSecondBlock));
 }
 
 TEST_F(LostLeafTest, ExpelledPeerRestoresTheBlocksOfBothNewCopies) {
