@@ -209,7 +209,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
   StatusOr<LogLayout> layout = co_await LogLayout::Load(io, store.superblock, store.last.commit,
                                                         checkpoint.replay_start.position);
-  if (!layout.ok()) co_return absl::DataLossError(layout.status().message());
+  if (!layout.ok()) co_return layout.status();
   store.log_layout = *std::move(layout);
   co_await LoadParityTable(io, store);
   store.log_layout.SetParityLocations(store.parity_table.parity_locations);
@@ -237,7 +237,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
   const Status status =
       co_await ReadLog(io, store.log_layout, start.cursor, store.last, visitor, &store.repairs);
   store.state.FinishReplay(thread_count);
-  co_return status.ok() ? status : absl::DataLossError(status.message());
+  co_return status;
 }
 
 bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& state) {
@@ -288,6 +288,7 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
   return std::move(builders[0]).Finish();
 }
 
+// Fails with Unavailable if the device cannot read the log.
 Task<Status> LoadStore(DeviceIo io, const BlockStoreOptions& options, bool may_drop_batch,
                        RecoveredStore& store) {
   std::optional<Location> damaged_location;
@@ -327,6 +328,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   auto store = std::make_unique<RecoveredStore>();
   const Status status = co_await LoadStore(io, options, /*may_drop_batch=*/true, *store);
   if (status.ok()) co_return store;
+  if (absl::IsUnavailable(status)) co_return absl::DataLossError(status.message());
   if (!store->has_dropped_batch) co_return status;
   // The batch may be durable and damaged. A torn successor can then have reused the log before it.
   store = std::make_unique<RecoveredStore>();

@@ -172,9 +172,13 @@ TEST_F(RecoveryTest, DamagedLastBatchStaysIfTheLogBeforeItWasReused) {
                 kLogPayloadSize;
   }
   host.Crash(CrashKind::kPowerLoss);
+  host.GetDrive().FlipBit(FindOffset(value));
+  // A read error may be transient, and is no sign of reuse.
+  for (uint64_t index = first_index; index < end_index; ++index)
+    host.GetDrive().MakeUnreadable((kFirstLogLocation + index) * kBlockSize);
+  EXPECT_EQ(host.Open().code(), StatusCode::kDataLoss);
   for (uint64_t index = first_index; index < end_index; ++index)
     ReplaceBlock(kFirstLogLocation + index, {});
-  host.GetDrive().FlipBit(FindOffset(value));
   for (int count = 0; count < 2; ++count) {
     ASSERT_EQ(host.Restart(), absl::OkStatus());
     EXPECT_EQ(ReadValue(0), 1);
