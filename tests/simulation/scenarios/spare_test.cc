@@ -227,6 +227,10 @@ TEST_P(TunnelledSpareTest, SlowExpelledServerBecomesTheSpare) {
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
   EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty());
+  // Its round trip exceeds the leader's usual timeout.
+  GetCoverageCounts().clear();
+  for (int count = 0; count < 20; ++count) ASSERT_OK(WriteFirstBlock(2s));
+  EXPECT_FALSE(HasReached("metadata.silent_failure"));
 }
 
 TEST_P(TunnelledSpareTest, ServerThatStartedInItsPartitionBecomesTheSpare) {

@@ -14,6 +14,8 @@ constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
+constexpr Duration kQuickReturnTime = 5s;
+constexpr Duration kMaxSilenceTimeout = 2s;
 
 }  // namespace
 
@@ -159,6 +161,19 @@ Task<> FailureDetector::WatchForLateness(std::shared_ptr<SpeedTest> test) {
   }
 }
 
+// A server whose round trip exceeds the timeout would otherwise be down after each registration.
+// Other sessions ignore their delay, which may only show the load of a cold start.
+Duration FailureDetector::GetSilenceTimeout(const std::string& address) const {
+  const Duration timeout = context_.node.GetTiming().probe_timeout;
+  const ServerSession* session = sessions_.FindSession(address);
+  const auto silence = silence_times_.find(address);
+  if (session == nullptr || silence == silence_times_.end() ||
+      session->registration_time - silence->second > kQuickReturnTime) {
+    return timeout;
+  }
+  return std::max(timeout, std::min(2 * session->subscription_delay, kMaxSilenceTimeout));
+}
+
 void FailureDetector::AskPeers(const std::shared_ptr<Round>& round, const TestTarget& target) {
   const std::vector<const ServerSession*> peers = comparison_.ChoosePeers(target);
   round->pending_peer_count = peers.size();
@@ -186,7 +201,7 @@ Task<> FailureDetector::WatchForSilence(std::shared_ptr<Round> round, TestTarget
     if (probes_.at(target.address).answers_gateway) break;
   }
   const Timing& timing = context_.node.GetTiming();
-  const Time deadline = context_.GetTime() + timing.probe_timeout;
+  const Time deadline = context_.GetTime() + GetSilenceTimeout(target.address);
   // A new leader has no peer to ask until one has registered.
   while (sessions_.GetSessions().empty() && context_.GetTime() < deadline)
     co_await Sleep(context_.node.loop, timing.suspicion_timeout / 4);
@@ -269,7 +284,10 @@ void FailureDetector::ApplyVerdict(const Probe& probe, Verdict verdict) {
       return;
     detail = is_alive ? "it does not reach the leader" : "neither it nor its peers answer";
   }
-  if (verdict == Verdict::kSilent) MarkCovered("metadata.silent_failure");
+  if (verdict == Verdict::kSilent) {
+    MarkCovered("metadata.silent_failure");
+    silence_times_[address] = context_.GetTime();
+  }
   unregistered_times_.erase(address);
   answer_times_.erase(address);
   sessions_.Close(address);

@@ -55,6 +55,8 @@ class FailureDetector {
   Task<Verdict> RunRound(TestTarget target, bool may_use_session);
   Task<> WatchForLateness(std::shared_ptr<SpeedTest> test);
   Task<> WatchForSilence(std::shared_ptr<Round> round, TestTarget target);
+  // How long a late server may stay silent before it is down.
+  Duration GetSilenceTimeout(const std::string& address) const;
   void AskPeers(const std::shared_ptr<Round>& round, const TestTarget& target);
   bool IsReported(const Probe& probe) const;
   void BypassIfReported(Probe& probe);
@@ -76,6 +78,8 @@ class FailureDetector {
   // When each server last answered a probe, and the budget for probing those again.
   absl::flat_hash_map<std::string, Time> answer_times_;
   TokenBucket repeat_budget_;
+  // When each server was last found silent.
+  absl::flat_hash_map<std::string, Time> silence_times_;
   // When each server without a session was first probed.
   std::map<std::string, Time> unregistered_times_;
   TaskScope tasks_;

@@ -275,6 +275,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   }
   ServerSession& session =
       sessions_[request.address()] = {request.address(), channel, stores, state.epoch};
+  session.registration_time = context_.GetTime();
   session.unlisted_stores = ListUnlistedStores(state, request);
   channel_sessions_[channel.get()] = &session;
   for (const StoreId store : stores) store_sessions_[store] = &session;
@@ -324,7 +325,8 @@ void ServerSessions::EncodeSubscription(const Channel& channel, Epoch known_epoc
 Status ServerSessions::Subscribe(Channel& channel) {
   ServerSession* session = FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
-  session->is_subscribed = true;
+  if (!std::exchange(session->is_subscribed, true))
+    session->subscription_delay = context_.GetTime() - session->registration_time;
   SendUpdate(*session);
   return absl::OkStatus();
 }

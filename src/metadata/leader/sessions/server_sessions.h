@@ -24,6 +24,9 @@ struct ServerSession {
   // Of its registration. A store with a later incarnation belongs to another process.
   Epoch epoch = 0;
   bool is_subscribed = false;
+  // The subscription follows the answer to the registration, so this includes one round trip.
+  Time registration_time;
+  Duration subscription_delay{};
   // Of the last update.
   Epoch sent_epoch = 0;
   uint64_t sent_term_id = 0;
