@@ -104,6 +104,28 @@ TEST_P(AbandonedOverwriteTest, BlockIsRestoredByASpare) {
 
 INSTANTIATE_TEST_SUITE_P(Lengths, AbandonedOverwriteTest, testing::Values(512, kBlockSize));
 
+class AbandonedOverwriteDuringUpgradeTest : public MirrorScenario {
+ protected:
+  AbandonedOverwriteDuringUpgradeTest()
+      : MirrorScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
+};
+
+TEST_F(AbandonedOverwriteDuringUpgradeTest, KnownBugBlockIsLostDuringAnUpgrade) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  left_->PowerOff();
+  CrashOwner();
+  GetGateway(0).Start();
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  simulation_.RunFor(5s);
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize, kStripeSize}));
+  left_->Start();
+  simulation_.RunFor(10s);
+  const Status status = RunRequest(kReadFirstBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+}
+
 // Two servers whose drives have little more free space than the reserve for overwrites.
 class FullDeviceOverwriteTest : public MirrorScenario {
  protected:
