@@ -1,6 +1,6 @@
 # What broke at 240 and 1,000 servers
 
-docs/scale.md has the machines and the final figures. Each figure below is from one run. Several fixes
+docs/scale.md has the final figures for 1,000 servers, and had those for 240 until `c88fc648`. Each figure below is from one run. Several fixes
 went into the same run, so their separate gains are mostly unknown; where that is so, it says so.
 
 [Leader scalability](leader-scalability.md) continues this page, and supersedes what it says about

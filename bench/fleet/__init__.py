@@ -1,1 +1,1 @@
-"""Runs a cluster and its load on many machines. docs/scale.md describes the steps."""
+"""Runs a cluster and its load on many machines. docs/fleet.md describes the steps."""
