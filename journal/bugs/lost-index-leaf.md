@@ -41,11 +41,38 @@ Freeing the log one batch later would also work, but changes the space accountin
 Seeds 1684 and 8863 differed from the model after installs that repair never makes: one began within a layer group, and one lay below a trim of a replica without a gap.
 The workload now omits both, and seeds 0 to 11,999 pass.
 
-## Found later
+## Syncs spread the loss
 
-**Open:** random schedules lost blocks in 2 of 1,435 runs. A spare holds their only copy and leaves, the returning peer copies the lost records, and the
-spare then syncs from that peer. Accepting the spare's writes of earlier runs did not suffice, probably because the peer's log has only a repair for those blocks,
-stamped later than the writes. The spare would have to record where its earlier run ended.
+At first, a sync copied every lost record that it could not resolve, over whatever its target held. That lost blocks in two ways:
 
-**Open:** if the only peer is away until the change log overflows, nothing proves its blocks current, and its full copy replaces them (seed 504776 at `4e21675e`).
-A digest of each leaf's content in the directory could prove that.
+- A spare held their only copy and left. The returning peer copied the lost records, and the spare then synced from that peer (2 of 1,435 random schedules).
+- The survivor's change log overflowed during the peer's absence, so nothing proved the peer's blocks current. At `4e21675e`, seeds 504776, 509006 and 511646 all
+  had this cause: the survivor's horizon was above the peer's last version.
+
+| option | verdict |
+|---|---|
+| Accept a spare's writes of earlier runs as proof. | Tried alone, and did not suffice. A copy of a lost record was logged as a repair at the present version, which hid when the block had last changed. |
+| The replica stops counting as complete. | Its whole segment would wait for 2 MiB, and its other blocks can be the only ones. |
+| A digest of each leaf in the directory. | One missed write would fail the proof for the whole leaf. |
+| Never copy a lost record. | Re-mirroring finds most lost leaves, and would stop until `disk recover`. |
+| Copy it once every replica has answered. | Each gap in the proofs would remain a loss. |
+| **Copy it only over a block that provably is not its content. Otherwise wait.** | Chosen. A gap in the proofs is now a wait. |
+
+To make the wait rare, a lost record carries a bound of its last change in its unused checksum. The bound starts as the replica's version when the leaf was stored, since later
+changes are in the delta. It travels with each copy, and needs no change log. It has 32 bits and is rounded up: by at most 1 in 32,768 of the sequence, and to within 2,048 generations of the present.
+The directory did not grow, because two other fields shrank to 16 bits. A full copy forgot the target's old version, so a replica with older data now copies everything as a delta.
+
+With the fix applied to `4e21675e`, 504776 and 509006 pass on the same schedule up to the peer's return. Seed 511646 passes too, but its schedule changes before the leaf in question is lost.
+
+Three more defects came from that work:
+
+| defect | found by | fix |
+|---|---|---|
+| A peer's hole at the start of a generation was taken for that of a new replica, and replaced. | an independent tester (a model), in 1 of 760 schedules | Only a replica that started empty has no content. |
+| A sealed merge counted a spare's lost record as reverting an abandoned write. The copy then omitted it, because the spare had never had the block, and the write took effect. | reading | Fetches of the index resolve lost records like fetches of data. |
+| For the same reason, a salvage replaced blocks by zeros. | reading | Its plan omits those records. |
+
+**What still waits** for an overwrite or `disk recover`: a leaf that was rewritten during an absence with an overflow, unless a spare with an unbroken run covers it; and a block of which the
+peer has an abandoned write. The peer keeps the older data, but can find it only by its checksum. Random schedules that destroy up to all leaves of one server end in
+the first wait once in 1,800 runs with change logs of 4 to 200 entries, and in the second 13 times in 600 runs with abandoned writes.
+In 2 of 17 waits of the second kind, `disk recover` left the blocks unreadable. That is not diagnosed; it salvages only if the replica with those blocks is `syncing`.

@@ -232,7 +232,7 @@ TEST_F(LostLeafWithoutSpareTest, DiskRecoveryTakesTheUnprovenBlocks) {
   CheckRestoration();
 }
 
-TEST_F(LostLeafWithoutSpareTest, ReadOfAnUnprovenBlockWaits) {
+TEST_F(LostLeafWithoutSpareTest, KnownBugReadOfAnUnprovenBlockWaits) {
   ASSERT_NO_FATAL_FAILURE(ReturnPeerWithUnprovenBlocks());
   EXPECT_TRUE(absl::IsDeadlineExceeded(RunRequest(kReadSecondBlock, 20s)));
 }
