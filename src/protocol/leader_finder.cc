@@ -51,6 +51,10 @@ void LeaderFinder::SetAddresses(const google::protobuf::RepeatedPtrField<std::st
   for (const std::string& address : members) AddAddress(address);
 }
 
+void LeaderFinder::RecordRoundTrip(Duration round_trip) {
+  round_trip_ = std::min(std::max(round_trip, round_trip_ * 2 / 3), kLateAnswerTimeout);
+}
+
 std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
                                                   const std::string& relay_address) {
   Connection& connection = connections_[{address, relay_address}];
@@ -60,7 +64,8 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
     if (connection.channel->GetLastReceiveTime() > connection.request_time) {
       connection.request_time = now;
     }
-    if (now - connection.request_time < connection.silence_timeout) return connection.channel;
+    if (now - connection.request_time < connection.silence_timeout + GetExtraTimeout())
+      return connection.channel;
     silence_timeout = std::min(node_.GetTiming().ScaleLeaderTimeout(kMaxSilenceTimeout),
                                2 * connection.silence_timeout);
   }
@@ -167,12 +172,15 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
   ++round->pending_count;
   channel->Call(
       BuildQuestion(), kLateAnswerTimeout,
-      [this, weak_search = std::weak_ptr(round), channel, address](const CallResult& result) {
+      [this, weak_search = std::weak_ptr(round), channel, address,
+       send_time = node_.loop.GetTime()](const CallResult& result) {
         if (result.ok()) node_.revocations.Add(result->leader_hint().revoked_serials());
         const std::shared_ptr<Search> search = weak_search.lock();
-        if (result.ok() && result->leader_hint().is_leader() && search != search_.lock() &&
-            channel->IsOpen())
-          EndSearch(*channel, address);
+        const std::shared_ptr<Search> latest = result.ok() ? search_.lock() : nullptr;
+        if (latest && !latest->leader && result->leader_hint().is_leader() && channel->IsOpen()) {
+          RecordRoundTrip(node_.loop.GetTime() - send_time);
+          if (latest != search) EndSearch(*channel, address);
+        }
         if (!search) return;
         if (result.ok()) {
           ++search->answer_count;

@@ -66,6 +66,16 @@ class LeaderFinder {
   // Tells the other metadata servers, on the kept connections, that the leader does not answer.
   void ReportSilentLeader();
 
+  // Scales `timeout` as Timing::ScaleLeaderTimeout does, and adds twice the longest recent round
+  // trip to the leader. A new connection or route would only add to the work of a leader that is
+  // slow.
+  Duration AdaptTimeout(Duration timeout) const {
+    return node_.GetTiming().ScaleLeaderTimeout(timeout) + GetExtraTimeout();
+  }
+  Duration GetExtraTimeout() const { return 2 * round_trip_; }
+  // For each answered heartbeat.
+  void RecordRoundTrip(Duration round_trip);
+
   // Remembers a metadata server that the configuration may not list.
   void AddAddress(const std::string& address);
   // Replaces all addresses by the present members, unless `members` is empty.
@@ -120,6 +130,8 @@ class LeaderFinder {
   std::map<std::pair<std::string, std::string>, Connection> connections_;
   // Grows while no server answers in time, so that a slow network or leader is still found.
   Duration timeout_ = node_.GetTiming().ScaleLeaderTimeout(100ms);
+  // The longest recent one. It shrinks with each faster answer.
+  Duration round_trip_{};
 };
 
 }  // namespace petal

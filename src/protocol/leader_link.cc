@@ -66,11 +66,12 @@ Task<> LeaderLink::WatchPath() {
     const Time contact_time = GetContactTime();
     const bool has_lost_tunnel = !channel_ && finder_.UsesTunnel();
     if (!has_lost_tunnel &&
-        node_.loop.GetTime() - contact_time < node_.GetTiming().heartbeat_interval + timeout)
+        node_.loop.GetTime() - contact_time <
+            node_.GetTiming().heartbeat_interval + finder_.AdaptTimeout(kPathTimeout))
       continue;
     // A registration may wait in the leader's queue, but a ping does not.
     if (channel_ && !is_subscribed_) {
-      const CallResult result = co_await channel_->Call(ping, timeout);
+      const CallResult result = co_await channel_->Call(ping, finder_.AdaptTimeout(kPathTimeout));
       result.IgnoreError();
     }
     if (GetContactTime() == contact_time) co_await SwitchToTunnel();
@@ -90,7 +91,7 @@ Task<RouteResult> LeaderLink::TestTunnel(Time contact_time) {
   const std::optional<Route> route = co_await search;
   if (!route) co_return std::nullopt;
   // A leader that was only busy answers this node soon after the proxy.
-  if (!finder_.UsesTunnel()) co_await Sleep(node_.loop, timing.ScaleLeaderTimeout(kPathTimeout));
+  if (!finder_.UsesTunnel()) co_await Sleep(node_.loop, finder_.AdaptTimeout(kPathTimeout));
   if (GetContactTime() != contact_time) co_return std::nullopt;
 
   const auto tunnel = ConnectOnRoute(node_, pb::ROLE_METADATA, *route);
@@ -165,7 +166,7 @@ void LeaderLink::SendUrgent(const pb::Request& request) {
     channel->Close(absl::UnavailableError("the leader is silent"));
     RequestHeartbeat();
   };
-  channel_->Call(request, urgent_timeout_, on_done);
+  channel_->Call(request, urgent_timeout_ + finder_.GetExtraTimeout(), on_done);
   // Requests wait for the leader, so the others should not wait for their whole election timeout.
   silence_timer_.StartIfIdle(node_.GetTiming().election_timeout / 4, [this, send_time] {
     if (is_subscribed_ && channel_->GetLastReceiveTime() <= send_time) finder_.ReportSilentLeader();
@@ -229,8 +230,7 @@ Task<Status> LeaderLink::RunSession() {
                             const pb::Request& request) { HandleRequest(channel, request); },
        .on_closed = [this](Channel&, const Status&) { RequestHeartbeat(); }});
   TaskScope watcher;
-  watcher.Spawn(CloseWhenSilent(node_.loop, channel_,
-                                node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout)));
+  watcher.Spawn(CloseWhenSilent(node_.loop, channel_, finder_.AdaptTimeout(kHeartbeatTimeout)));
   PETAL_CO_RETURN_IF_ERROR(co_await delegate_.Register(*channel_));
 
   pb::Request subscribe;
@@ -245,9 +245,11 @@ Task<Status> LeaderLink::RunSession() {
 
   while (true) {
     has_work_ = false;
-    const CallResult result = co_await channel_->Call(
-        delegate_.BuildHeartbeat(), node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout));
+    const Time send_time = node_.loop.GetTime();
+    const CallResult result = co_await channel_->Call(delegate_.BuildHeartbeat(),
+                                                      finder_.AdaptTimeout(kHeartbeatTimeout));
     if (!result.ok()) co_return result.status();
+    finder_.RecordRoundTrip(node_.loop.GetTime() - send_time);
     delegate_.HandleHeartbeatResponse(*result);
     for (Responder& query : std::exchange(path_queries_, {}))
       query.Send(MakePathResponse(finder_.GetRoute()));

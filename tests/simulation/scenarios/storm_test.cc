@@ -334,8 +334,8 @@ class SlowLeaderTest : public Scenario {
 };
 
 TEST_F(SlowLeaderTest, ServerIsBypassedWhileEveryLeaderStalls) {
-  constexpr Duration kStallTime = 1500ms;
-  StallLeadersUntil([] { return false; }, kStallTime, 30s);
+  constexpr Duration kStallTime = 4s;
+  StallLeadersUntil([] { return false; }, kStallTime, 1min);
   GetStorage(0).Pause();
   std::optional<Status> result;
   ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, kDiskSize},
