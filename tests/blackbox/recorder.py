@@ -87,6 +87,7 @@ class Recorder:
         self.min_clone_copy_count = 2
         # While nodes of 0.5.0 run, there are no clones, group snapshots or third copies.
         self.is_upgrading = False
+        self.create_options: list[str] = []
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
 
@@ -131,7 +132,8 @@ class Recorder:
 
     def create_disk(self, disk: str, copy_count: int = 2) -> None:
         with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT):
-            self.run_petal("disk", "create", disk, "--size", DISK_SIZE, "--copies", copy_count)
+            self.run_petal("disk", "create", disk, "--size", DISK_SIZE, "--copies", copy_count,
+                           *self.create_options)
 
     def create_clone(self, disk: str, parent_disk: str, copy_count: int) -> str:
         """Clones a new snapshot, and returns its full name; "" if the snapshot was aborted."""

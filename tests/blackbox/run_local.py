@@ -69,6 +69,9 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.is_upgrading = isinstance(cluster, MixedCluster)
+    if arguments.index_memory:
+        # With the default of 32 slots, each replica's index would be too small for a leaf.
+        recorder.create_options = ["--slots", "4"]
     if arguments.index_memory and not recorder.is_upgrading:
         for server in nodes.storage_servers:
             nodes.limit_index_memory(server, arguments.index_memory)
@@ -157,7 +160,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--device-iops", type=int,
                         help="limit each device, so that it declines reads and merges take longer")
     parser.add_argument("--index-memory", default="", metavar="SIZE",
-                        help="set index_memory on the initial storage servers, such as 256K")
+                        help="set index_memory on the initial storage servers, such as 32K")
     parser.add_argument("--upgrade-from", type=Path, metavar="BINARY",
                         help="start with this binary of 0.5.0, and first upgrade node by node")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
