@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/clones/flatten_driver.h"
 #include "metadata/commands/clone_commands.h"
@@ -396,6 +397,16 @@ TEST_F(CloneTest, ReadFollowsAPartialWriteThatWaitsForTheParent) {
   GetGateway(1).SubmitRequest("clone", {RequestKind::kWrite, 0, 512});
   GetGateway(1).SubmitRequest("clone", kReadFirstBlock);
   simulation_.RunFor(3s);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, KnownBugReachableBlockWaitsBehindATrimThatNeedsTheParent) {
+  ASSERT_OK(Send(kWriteFirstBlock));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  GetGateway(1).SubmitRequest("clone", {RequestKind::kWriteZeroes, 0, 2 * kBlockSize});
+  const Status status = Send(kReadFirstBlock, "clone", 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
   for (StorageNode* node : {left_, right_}) node->Start();
   ASSERT_OK(ReadExports());
 }
