@@ -129,6 +129,24 @@ TEST_F(LostLeafTest, KnownBugBlockWaitsIfThePeerHasAnAbandonedWriteOfIt) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(RunRequest(kReadFirstBlock, 20s)));
 }
 
+TEST_F(LostLeafTest, DiskRecoveryTakesTheUnprovenBlockOfAnExpelledPeer) {
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  // The checker expects zeros, whether or not this takes effect.
+  ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWriteZeroes}));
+  right_->Kill();
+  CrashOwner();
+  GetGateway(0).Start();
+  simulation_.RunFor(90s);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
+  right_->Start();
+  simulation_.RunFor(20s);
+  ASSERT_EQ(GetState(*right_), "offline");
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  EXPECT_TRUE(HasReached("metadata.unproven_blocks_accepted"));
+  ASSERT_OK(ReadDisk());
+}
+
 class LostLeafWithShortLogTest : public LostLeafTest {
  protected:
   explicit LostLeafWithShortLogTest(size_t storage_count = ClusterConfig().storage_count)

@@ -77,9 +77,11 @@ std::optional<DamageReports::Damage> DamageReports::FindDamage(SegmentId id) con
 
 bool DamageReports::HasUnprovenBlocks(SegmentId id) const {
   const std::optional<Damage> damage = FindDamage(id);
+  const auto may_hold_blocks = [](const ReplicaEntry& entry) {
+    return entry.state == ReplicaState::kSyncing || !entry.IsInWriteSet();
+  };
   return damage && damage->is_unreadable && !damage->is_lost &&
-         std::ranges::count(state_.FindSegment(id)->config.replicas, ReplicaState::kSyncing,
-                            &ReplicaEntry::state) != 0;
+         std::ranges::any_of(state_.FindSegment(id)->config.replicas, may_hold_blocks);
 }
 
 std::vector<DamageReports::Damage> DamageReports::ListDamagedSegments() const {

@@ -44,8 +44,8 @@ class DamageReports {
 
   // Returns nothing if some current replica knows of no block that it could not restore.
   std::optional<Damage> FindDamage(SegmentId id) const;
-  // Returns whether a syncing replica may hold blocks that no current one has, but cannot supply
-  // them. Its sync does not pass a block of a lost index leaf that it may hold.
+  // Returns whether a running replica that is syncing or offline may hold blocks that no current
+  // one has, but cannot supply them. A sync does not pass such a block of a lost index leaf.
   bool HasUnprovenBlocks(SegmentId id) const;
   // Ascending.
   std::vector<Damage> ListDamagedSegments() const;
