@@ -1,4 +1,4 @@
-/* Damaged blocks: src/storage/scrub/healer.cc and src/metadata/leader/reconfiguration/damage_reports.cc. */
+/* Damaged blocks: src/storage/scrub/block_repairer.cc and src/metadata/leader/reconfiguration/damage_reports.cc. */
 
 #define HAS_INTACT_RECORD(other, s, b) \
   (other != s && devices[other].data[b] == devices[s].data[b] && !IS_DAMAGED(other, b))

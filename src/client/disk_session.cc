@@ -150,11 +150,11 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     StartEndingLease(view.generation() - 1);
   }
   const bool has_other_owner = view.owner_instance() != 0 && !is_owner;
-  const bool had_other_owner = is_owner && view.tenure_start() > last_generation_;
+  const bool had_other_owner = is_owner && view.ownership_period_start() > last_generation_;
   if (last_generation_ != ended_generation_ && (has_other_owner || had_other_owner)) {
     ended_generation_ = last_generation_;
     full_segments_.clear();
-    pipeline_.EndTenure();
+    pipeline_.EndOwnershipPeriod();
   }
   // One view can both end an attachment and begin the next.
   const auto is_still_attached = [&](Layer layer) {
@@ -226,7 +226,7 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     if (IsSharedVhostUserDisk(view_)) return std::nullopt;
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
-    // An idle gateway must not end the tenure of one that has unfinished writes.
+    // An idle gateway must not end the ownership period of one that has unfinished writes.
     const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
                          (view_.owner_instance() == 0 &&
                           (last_generation_ != ended_generation_ || view_.has_flatten_block()));
@@ -454,7 +454,7 @@ void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>
         generation_ != 0 && (config.generation != generation_ || HasOneMember(segment));
     may_lack_members_ = may_lack_members_ || lacks_members;
     const bool is_awaited = is_overdue && segment.IsStuck();
-    // A gateway that waits for ownership may itself need a carrier.
+    // A gateway that waits for ownership may itself need a tunnel proxy.
     if (!lacks_members && !is_awaited && !(is_overdue && generation_ == 0)) continue;
     for (const std::string& address : segment.GetView().addresses) servers[address] |= is_awaited;
   }

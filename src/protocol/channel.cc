@@ -34,13 +34,14 @@ std::shared_ptr<Channel> Channel::Create(Node& node, std::unique_ptr<Stream> str
 
 std::shared_ptr<Channel> Channel::Connect(Node& node, pb::Role peer_role,
                                           const std::string& address,
-                                          const std::string& relay_address, Channel* carrier) {
+                                          const std::string& relay_address, Channel* tunnel_proxy) {
   const bool uses_relay = !relay_address.empty();
   const std::string& first_hop = uses_relay ? relay_address : address;
-  auto channel = Create(node,
-                        carrier != nullptr ? node.network.StartTls(carrier->OpenTunnel(first_hop))
-                                           : node.network.Connect(first_hop),
-                        /*is_acceptor=*/false);
+  auto channel =
+      Create(node,
+             tunnel_proxy != nullptr ? node.network.StartTls(tunnel_proxy->OpenTunnel(first_hop))
+                                     : node.network.Connect(first_hop),
+             /*is_acceptor=*/false);
   channel->expected_role_ = peer_role;
   channel->uses_relay_ = uses_relay;
   pb::Hello hello = channel->BuildHello();

@@ -74,12 +74,12 @@ class Channel final : public std::enable_shared_from_this<Channel>,
   };
 
   // Frames may be sent at once. The node at `address` must have `peer_role`. With a
-  // `relay_address`, that node forwards the connection. With a `carrier`, the connection is a
+  // `relay_address`, that node forwards the connection. With a `tunnel_proxy`, the connection is a
   // tunnel through that channel.
   static std::shared_ptr<Channel> Connect(Node& node, pb::Role peer_role,
                                           const std::string& address,
                                           const std::string& relay_address = "",
-                                          Channel* carrier = nullptr);
+                                          Channel* tunnel_proxy = nullptr);
   static std::shared_ptr<Channel> Accept(Node& node, std::unique_ptr<Stream> stream);
 
   Channel(Node& node, std::unique_ptr<Stream> stream, bool is_acceptor);

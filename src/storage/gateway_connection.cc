@@ -382,7 +382,7 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
     if (absl::IsDataLoss(status)) {
       result = IoResult::kDataLoss;
       Replica* damaged = operation.store->FindReplica(operation.tag.segment);
-      if (damaged != nullptr) damaged->StartHealing(blocks);
+      if (damaged != nullptr) damaged->StartBlockRepair(blocks);
     }
     operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
   };

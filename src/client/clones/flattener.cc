@@ -134,7 +134,7 @@ Task<Status> Flattener::FillBlocks(SegmentBlocks part) {
   while (part.blocks.GetCount() != 0) {
     const auto fill = std::make_shared<Fill>();
     fill->part = part;
-    fill->tenure = pipeline_.GetTenure();
+    fill->ownership_period = pipeline_.GetOwnershipPeriod();
     fill->parent_data = co_await ReadParent(IoOperation::kRead, part);
     if (!absl::IsDataLoss(fill->parent_data.status()))
       PETAL_CO_RETURN_IF_ERROR(fill->parent_data.status());

@@ -34,9 +34,9 @@ struct Fill {
   Status BuildPayload(ByteSpan reply);
 
   SegmentBlocks part;
-  // It is issued only in this tenure. Another owner may have unlinked the parent and trimmed
-  // blocks.
-  uint64_t tenure = 0;
+  // It is issued only in this ownership period. Another owner may have unlinked the parent and
+  // trimmed blocks.
+  uint64_t ownership_period = 0;
   // An error fails the fill only if a block needs the data.
   StatusOr<std::vector<uint8_t>> parent_data;
   // Of the kFill; empty if none is needed.
@@ -118,9 +118,9 @@ struct Request {
   std::map<uint32_t, std::vector<BlockRange>> whiteouts;
   // For kFill, unless a previous process has issued it.
   std::shared_ptr<Fill> fill;
-  // The tenure in which the write was prepared: its requester, holes, space and edges. It becomes 0
-  // if the write is overtaken before it is issued.
-  uint64_t tenure = 0;
+  // The ownership period in which the write was prepared: its requester, holes, space and edges. It
+  // becomes 0 if the write is overtaken before it is issued.
+  uint64_t ownership_period = 0;
   SpaceClaims space_claims;
   // The layer for which the space was checked.
   Layer claim_layer = 0;

@@ -25,7 +25,7 @@ void RequestPipeline::AbortAll(const Status& status) {
   // No segment holds these writes yet, so a later attachment would send them.
   stages_.space.AbortWrites(status);
   stages_.confirmation.AbortWrites(status);
-  EndTenure();
+  EndOwnershipPeriod();
   for (Segment& segment : stage_context_.segments) {
     for (SegmentWrite& write : segment.TakeWrites()) write.on_done(status);
   }

@@ -44,10 +44,10 @@ class RequestPipeline {
   // Call it only when this gateway regains the disk, before the segments enter the new generation.
   void WithdrawWrites(uint32_t segment) { stages_.replication.WithdrawWrites(segment); }
   // Another gateway may have written, so no issued write is sent again before its outcome is known.
-  void EndTenure() { stages_.replication.EndTenure(); }
-  uint64_t GetTenure() const { return stages_.replication.GetTenure(); }
-  // Continues the writes that EndTenure has suspended, once a view of `segment` shows their
-  // outcome.
+  void EndOwnershipPeriod() { stages_.replication.EndOwnershipPeriod(); }
+  uint64_t GetOwnershipPeriod() const { return stages_.replication.GetOwnershipPeriod(); }
+  // Continues the writes that EndOwnershipPeriod has suspended, once a view of `segment` shows
+  // their outcome.
   void ResolveWrites(uint32_t segment) { stages_.replication.ResolveWrites(segment); }
   // Fails every request for the writable disk.
   void AbortAll(const Status& status);

@@ -89,7 +89,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
     for (const BlockRange blocks : ranges) SaveBlocks({segment, blocks}, *saved.add_whiteouts());
   }
   saved.set_sends_patches(request.sends_patches);
-  saved.set_tenure(request.tenure);
+  saved.set_ownership_period(request.ownership_period);
   saved.set_was_withdrawn(request.was_withdrawn);
   saved.set_issued_part_count(request.issued_part_count);
   saved.set_issue_layer(request.issue_layer);
@@ -145,7 +145,7 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
     request.whiteouts[part.segment()].push_back(RestoreBlocks(part));
   }
   request.sends_patches = saved.sends_patches();
-  request.tenure = saved.tenure();
+  request.ownership_period = saved.ownership_period();
   request.was_withdrawn = saved.was_withdrawn();
   request.issued_part_count = saved.issued_part_count();
   request.issue_layer = saved.issue_layer();
@@ -205,7 +205,7 @@ std::vector<Request*> RequestPool::FinishRestoring() {
 }
 
 std::set<const Request*> ReplicationStage::SaveState(pb::SavedPipeline& saved) const {
-  saved.set_tenure(tenure_);
+  saved.set_ownership_period(ownership_period_);
   std::set<const Request*> requests_with_segment_writes;
   for (uint32_t index = 0; index < segments_.size(); ++index) {
     for (const SegmentWrite& write : segments_[index].GetWrites()) {
@@ -217,7 +217,7 @@ std::set<const Request*> ReplicationStage::SaveState(pb::SavedPipeline& saved) c
 }
 
 void ReplicationStage::RestoreState(const pb::SavedPipeline& saved) {
-  tenure_ = saved.tenure();
+  ownership_period_ = saved.ownership_period();
   for (const pb::SavedSegmentWrite& write : saved.segment_writes()) {
     Request& request = stages_.pool.GetRestoredRequest(write.request());
     segments_.at(write.blocks().segment())

@@ -106,7 +106,7 @@ void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::stri
   disk.set_generation(disk.generation() + 1);
   disk.set_owner_instance(gateway.empty() ? 0 : state.gateways.at(gateway).instance());
   if (!gateway.empty() && disk.owner_instance() != disk.previous_instance()) {
-    disk.set_tenure_start(disk.generation());
+    disk.set_ownership_period_start(disk.generation());
   }
   disk.set_owner(std::string(gateway));  // `gateway` may be a field of `disk`.
   disk.set_release_requested(false);

@@ -79,7 +79,7 @@ bool CoversGap(const ReplicaProgress& source, const ReplicaProgress& progress) {
 std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
                                     const Requirement& requirement) {
   std::vector<CatchUpStep> steps;
-  if (HasAuthority(evidence, requirement)) return steps;
+  if (HasSourceReplica(evidence, requirement)) return steps;
   for (const ReplicaReport& report : evidence.reports) {
     const ReplicaProgress& progress = report.progress;
     const bool is_merging = facts.segment.config.FindReplica(report.store)->IsMerging();

@@ -13,14 +13,15 @@ bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
 
-const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version) {
-  const ReplicaReport* authority = nullptr;
+const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version) {
+  const ReplicaReport* source_replica = nullptr;
   for (const ReplicaReport& report : evidence.reports) {
-    if (MeetsRequirement(report, authority == nullptr ? version : authority->progress.last)) {
-      authority = &report;
+    if (MeetsRequirement(report,
+                         source_replica == nullptr ? version : source_replica->progress.last)) {
+      source_replica = &report;
     }
   }
-  return authority;
+  return source_replica;
 }
 
 const ReplicaReport* FindDeferredMerge(const SealEvidence& evidence) {
@@ -87,14 +88,14 @@ bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
          (entry.IsInWriteSet() && report.progress.join_epoch == entry.join_epoch);
 }
 
-bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement) {
-  return FindAuthority(evidence, requirement.version) != nullptr;
+bool HasSourceReplica(const SealEvidence& evidence, const Requirement& requirement) {
+  return FindSourceReplica(evidence, requirement.version) != nullptr;
 }
 
 bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
                  const Requirement& requirement) {
   return !facts.ChangesGeneration() && requirement.is_continuous &&
-         (HasAuthority(evidence, requirement) || FindDeferredMerge(evidence) != nullptr);
+         (HasSourceReplica(evidence, requirement) || FindDeferredMerge(evidence) != nullptr);
 }
 
 std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -139,13 +140,13 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
                                                const Requirement& requirement,
                                                RuleActions& actions) {
-  const ReplicaReport* authority = FindAuthority(evidence, requirement.version);
-  const ReplicaReport* merging = authority == nullptr ? FindDeferredMerge(evidence) : nullptr;
-  if (authority == nullptr && merging == nullptr) return std::nullopt;
+  const ReplicaReport* source_replica = FindSourceReplica(evidence, requirement.version);
+  const ReplicaReport* merging = source_replica == nullptr ? FindDeferredMerge(evidence) : nullptr;
+  if (source_replica == nullptr && merging == nullptr) return std::nullopt;
   // Unless the owner continues, current replicas must agree exactly.
   const Version version = merging != nullptr || CanContinue(facts, evidence, requirement)
                               ? requirement.version
-                              : authority->progress.last;
+                              : source_replica->progress.last;
   const bool has_preferred_current = std::any_of(
       evidence.reports.begin(), evidence.reports.end(), [&](const ReplicaReport& report) {
         return MeetsRequirement(report, version) && !facts.GetStore(report.store).MustLeave();

@@ -74,7 +74,7 @@ bool HasAllOlderData(const ReplicaProgress& progress);
 bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report);
 
 // Returns whether a complete replica meets the requirement.
-bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement);
+bool HasSourceReplica(const SealEvidence& evidence, const Requirement& requirement);
 
 // Returns whether the same owner continues with a replica that never stopped. It then sends the
 // unacknowledged writes again itself, so no catch-up is needed.
@@ -85,7 +85,7 @@ bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
 std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence);
 
 // Removes the report of each source of `replays` that has only a damaged copy of a write that was
-// never acknowledged. As the authority, it would replace the block's last intact version.
+// never acknowledged. As the source replica, it would replace the block's last intact version.
 void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requirement& requirement,
                            SealEvidence& evidence);
 

@@ -203,7 +203,7 @@ std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
                                              const SealEvidence& evidence,
                                              const Requirement& requirement) {
   if (facts.segment.config.copy_count != kMinCopyCount || facts.ChangesGeneration() ||
-      HasAuthority(evidence, requirement)) {
+      HasSourceReplica(evidence, requirement)) {
     return std::nullopt;
   }
   const SegmentConfig& config = facts.segment.config;

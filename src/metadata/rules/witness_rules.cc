@@ -186,8 +186,8 @@ std::optional<Requirement> ExcludeDamagedTails(const SegmentFacts& facts, SealEv
     }
   }
   const auto requirement = FindRequirementAbove(facts, intact, watermark, std::move(damaged));
-  if (requirement &&
-      (HasAuthority(intact, *requirement) || !PlanMerges(facts, intact, *requirement).empty())) {
+  if (requirement && (HasSourceReplica(intact, *requirement) ||
+                      !PlanMerges(facts, intact, *requirement).empty())) {
     MarkCovered("metadata.damaged_tail");
     evidence = std::move(intact);
     return requirement;

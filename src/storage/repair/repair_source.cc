@@ -6,7 +6,7 @@
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
-#include "storage/scrub/healer.h"
+#include "storage/scrub/block_repairer.h"
 
 namespace petal {
 namespace {
@@ -182,8 +182,8 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
                         loop.GetTime() - start_time);
   if (Replica* source = store.FindReplica(segment)) {
     // Peers ask for known damage again and again.
-    const Healer* healer = source->FindHealer();
-    if (healer == nullptr || !healer->HasDamage())
+    const BlockRepairer* block_repairer = source->FindBlockRepairer();
+    if (block_repairer == nullptr || !block_repairer->HasDamage())
       store.GetStatistics().checksum_error_count += records->checksum_error_count;
     source->RecordDamage(ListDamagedRecords(*records));
   }

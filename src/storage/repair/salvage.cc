@@ -6,7 +6,7 @@
 #include "storage/repair/lost_record_repair.h"
 #include "storage/repair/repairer.h"
 #include "storage/repair/salvage_plan.h"
-#include "storage/scrub/healer.h"
+#include "storage/scrub/block_repairer.h"
 
 namespace petal {
 namespace {

@@ -16,7 +16,7 @@
 #include "storage/repair/tail_replay.h"
 #include "storage/replica/change_log.h"
 #include "storage/replica/clone_records.h"
-#include "storage/scrub/healer.h"
+#include "storage/scrub/block_repairer.h"
 
 namespace petal {
 namespace {
@@ -116,7 +116,7 @@ void Replica::ApplyView(const SegmentView& view) {
   is_faulty_ = false;
   if (entry_ == nullptr || !entry_->IsMerging()) merge_.reset();
   if (entry_ == nullptr || has_missed_drop) {
-    healer_.reset();
+    block_repairer_.reset();
     if (!store_.GetConflictGuard().HasConflict(id_)) store_.GetBlocks().DeleteReplica(id_);
   }
   if (entry_ != nullptr) {
@@ -130,10 +130,10 @@ void Replica::ApplyView(const SegmentView& view) {
     }
     if (IsCurrent() && GetProgress().last < view_.config.GetStartVersion()) MarkFaulty();
     if (!was_member) {
-      for (const BlockRange blocks : Healer::LoadDamage(*this))
-        GetHealer().AddDamagedBlocks(blocks);
+      for (const BlockRange blocks : BlockRepairer::LoadDamage(*this))
+        GetBlockRepairer().AddDamagedBlocks(blocks);
     }
-    if (healer_ != nullptr) healer_->HandleViewChange();
+    if (block_repairer_ != nullptr) block_repairer_->HandleViewChange();
     UpdateRepair();
   }
   UpdateReport();
@@ -347,7 +347,7 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   Status status = StoreWrite(store_.GetBlocks(), request, stamp, data);
   if (absl::IsUnavailable(status) && store_.ReleaseNeededBlocks())
     status = StoreWrite(store_.GetBlocks(), request, stamp, data);
-  if (healer_ != nullptr) healer_->HandleWrite(request.blocks);
+  if (block_repairer_ != nullptr) block_repairer_->HandleWrite(request.blocks);
   if (status.ok()) return IoResult::kOk;
   if (absl::IsResourceExhausted(status)) {
     MarkCovered("storage.out_of_space");
@@ -511,24 +511,24 @@ const std::vector<ZeroRun>& Replica::GetLoggedWrites() {
   return logged_writes_;
 }
 
-Healer& Replica::GetHealer() {
-  if (healer_ == nullptr) healer_ = std::make_unique<Healer>(*this);
-  return *healer_;
+BlockRepairer& Replica::GetBlockRepairer() {
+  if (block_repairer_ == nullptr) block_repairer_ = std::make_unique<BlockRepairer>(*this);
+  return *block_repairer_;
 }
 
-void Replica::StartHealing(BlockRange blocks) {
-  if (IsMember()) GetHealer().AddSuspectBlocks(blocks);
+void Replica::StartBlockRepair(BlockRange blocks) {
+  if (IsMember()) GetBlockRepairer().AddSuspectBlocks(blocks);
 }
 
 void Replica::RecordDamage(std::span<const BlockRecord> records) {
   if (!IsMember()) return;
   for (const BlockRecord& record : records) {
-    GetHealer().AddDamagedBlocks({record.block, record.block + 1});
+    GetBlockRepairer().AddDamagedBlocks({record.block, record.block + 1});
   }
 }
 
 bool Replica::HasUnreportedDamage() const {
-  return IsActive() && healer_ != nullptr && healer_->HasUnreportedDamage();
+  return IsActive() && block_repairer_ != nullptr && block_repairer_->HasUnreportedDamage();
 }
 
 void Replica::TrimChanges() {
@@ -571,13 +571,13 @@ void Replica::SetStalled(bool is_stalled) {
 
 void Replica::UpdateReport() {
   // A seal may make an inactive replica current, so the leader must know of its damage too.
-  store_.SetDamaged(id_, (healer_ != nullptr && healer_->HasDamage()) ||
+  store_.SetDamaged(id_, (block_repairer_ != nullptr && block_repairer_->HasDamage()) ||
                              (merge_ != nullptr && merge_->HasAbandonedBlocks()));
   store_.SetReported(id_, IsActive() && (is_synced_ || is_faulty_ || is_stalled_));
 }
 
 void Replica::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) const {
-  if (healer_ != nullptr) healer_->ReportDamage(heartbeat);
+  if (block_repairer_ != nullptr) block_repairer_->ReportDamage(heartbeat);
   if (merge_ != nullptr) merge_->ReportAbandonedBlocks(heartbeat);
 }
 

@@ -13,7 +13,7 @@
 namespace petal {
 
 class DeferredMerge;
-class Healer;
+class BlockRepairer;
 
 // One store's copy of one segment. It decides which requests to accept, applies the owner's writes
 // in sequence, and runs the repair that its view calls for.
@@ -44,12 +44,12 @@ class Replica {
   void StartCatchUp(const pb::CatchUp& request, Responder responder);
 
   // Restores damaged records within `blocks` from any replica that has them intact.
-  void StartHealing(BlockRange blocks);
-  // As StartHealing, for records that are known to be damaged.
+  void StartBlockRepair(BlockRange blocks);
+  // As StartBlockRepair, for records that are known to be damaged.
   void RecordDamage(std::span<const BlockRecord> records);
   bool HasUnreportedDamage() const;
   // Null until the replica has had damage.
-  const Healer* FindHealer() const { return healer_.get(); }
+  const BlockRepairer* FindBlockRepairer() const { return block_repairer_.get(); }
 
   // Frees the replaced blocks that it can prove to be unneeded, some of them in the background.
   void ReleaseReplacedBlocks();
@@ -100,7 +100,7 @@ class Replica {
   void MarkFaulty();
   void CancelRepair();
   void UpdateRepair();
-  Healer& GetHealer();
+  BlockRepairer& GetBlockRepairer();
   Task<> RunSync();
   Task<> RunMerge();
   Task<> ReportSynced();
@@ -131,7 +131,7 @@ class Replica {
   std::vector<ZeroRun> logged_writes_;
   // The versions between which logged_writes_ lie.
   std::pair<Version, Version> logged_versions_;
-  std::unique_ptr<Healer> healer_;
+  std::unique_ptr<BlockRepairer> block_repairer_;
   PatchQueue patch_queue_{store_, id_};
   // At most one sync or catch-up.
   TaskScope repair_;

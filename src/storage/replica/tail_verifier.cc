@@ -43,7 +43,7 @@ Future<Version> FindDamagedWrite(LocalStore& store, SegmentId segment, Version w
                               set_result = result.GetSetter()](const Status& status, ByteSpan) {
       if (absl::IsDataLoss(status)) {
         verification->damaged_version = std::max(verification->damaged_version, write.version);
-        if (Replica* replica = store.FindReplica(segment)) replica->StartHealing(write.blocks);
+        if (Replica* replica = store.FindReplica(segment)) replica->StartBlockRepair(write.blocks);
       }
       if (--verification->pending_read_count == 0) set_result(verification->damaged_version);
     };

@@ -9,7 +9,7 @@
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
-#include "storage/scrub/healer.h"
+#include "storage/scrub/block_repairer.h"
 #include "storage/scrub/replica_comparison.h"
 
 namespace petal {
@@ -88,7 +88,7 @@ Task<> Scrubber::ScrubMetadata(Time deadline) {
   for (const auto& [segment, range] : blocks.TakeLostRanges()) {
     spdlog::warn("device {} has lost the index of blocks [{}, {}) of segment {}.{}",
                  store_.GetDevice().label, range.begin, range.end, segment.disk, segment.index);
-    if (Replica* replica = FindMember(segment)) replica->StartHealing(range);
+    if (Replica* replica = FindMember(segment)) replica->StartBlockRepair(range);
   }
   const uint64_t error_count = blocks.GetMetadataErrorCount();
   if (error_count == reported_metadata_error_count_) co_return;

@@ -351,7 +351,7 @@ TEST_P(FormerOwnerFillTest, FillIsDroppedAfterAnotherOwnerHasFinishedTheFlatten)
   GetGateway(1).Start();
   ASSERT_OK(ReadExports());
   ASSERT_OK(Send(kWriteFirstBlock));
-  EXPECT_TRUE(HasReached("client.fill_of_earlier_tenure"));
+  EXPECT_TRUE(HasReached("client.fill_of_earlier_ownership_period"));
 }
 
 INSTANTIATE_TEST_SUITE_P(ServersMissUnlink, FormerOwnerFillTest, ::testing::Bool());

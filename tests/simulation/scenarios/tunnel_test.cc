@@ -131,14 +131,14 @@ TEST_F(TunnelTest, TunnelsChainThroughAPartitionedGatewayAndFollowANewLeader) {
   ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
 }
 
-TEST_F(TunnelTest, TunnelsChainAfterTheFirstCarrierHasLeftItsRelay) {
+TEST_F(TunnelTest, TunnelsChainAfterTheFirstProxyHasLeftItsRelay) {
   const std::string leader = cluster_.FindLeader()->GetName();
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     network_.BlockLink(node.GetName(), leader);
     network_.BlockTunnels(node.GetName());
     simulation_.RunFor(10s);
   }
-  // The carrier is one of the other servers.
+  // The tunnel proxy is one of the other servers.
   for (const StorageNode* home : {left_, right_})
     network_.SetLinkLatency(home->GetName(), "gateway-0", 2ms);
   cluster_.BlockMetadataLinks(GetGateway(0));
@@ -173,7 +173,7 @@ TEST_F(TunnelTest, PartitionedOwnerReleasesASharedDisk) {
   ASSERT_OK(RunRequest(kReadFirstBlock, 30ms));
 }
 
-TEST_F(TunnelTest, GatewayFindsACarrierOutsideTheRingsOfItsDisks) {
+TEST_F(TunnelTest, GatewayFindsAProxyOutsideTheRingsOfItsDisks) {
   PartitionFromAllServers(*left_);
   cluster_.BlockMetadataLinks(GetGateway(0));
   right_->PowerOff();

@@ -26,14 +26,15 @@ class TunnelSetTest : public ::testing::Test {
   };
 
   void SetUp() override {
-    ASSERT_TRUE(carrier_listener_.Listen("storage-0:1").ok());
+    ASSERT_TRUE(tunnel_proxy_listener_.Listen("storage-0:1").ok());
     ASSERT_TRUE(target_listener_.Listen(kTargetAddress).ok());
     simulation_.GetNetwork().Partition({"gateway-0"}, {"metadata-0"});
-    carrier_ = Channel::Connect(gateway_.node, pb::ROLE_STORAGE, "storage-0:1");
+    tunnel_proxy_ = Channel::Connect(gateway_.node, pb::ROLE_STORAGE, "storage-0:1");
   }
 
   std::shared_ptr<Channel> OpenTunnel(const std::string& address = kTargetAddress) {
-    auto tunnel = Channel::Connect(gateway_.node, pb::ROLE_METADATA, address, "", carrier_.get());
+    auto tunnel =
+        Channel::Connect(gateway_.node, pb::ROLE_METADATA, address, "", tunnel_proxy_.get());
     simulation_.RunFor(10ms);
     return tunnel;
   }
@@ -52,7 +53,7 @@ class TunnelSetTest : public ::testing::Test {
   Host gateway_{simulation_, pb::ROLE_GATEWAY, "gateway-0"};
   Host storage_{simulation_, pb::ROLE_STORAGE, "storage-0"};
   Host metadata_{simulation_, pb::ROLE_METADATA, "metadata-0"};
-  ChannelListener carrier_listener_{
+  ChannelListener tunnel_proxy_listener_{
       storage_.node,
       [this](Channel&) {
         return Channel::Handlers{.on_tunnel = [this](const std::string& address) {
@@ -72,10 +73,10 @@ class TunnelSetTest : public ::testing::Test {
         }};
       },
       nullptr};
-  std::shared_ptr<Channel> carrier_;
+  std::shared_ptr<Channel> tunnel_proxy_;
 };
 
-TEST_F(TunnelSetTest, EachEndAuthenticatesTheOtherAndNotTheCarrier) {
+TEST_F(TunnelSetTest, EachEndAuthenticatesTheOtherAndNotTheProxy) {
   const auto tunnel = OpenTunnel();
   ASSERT_TRUE(tunnel->IsEstablished());
   EXPECT_EQ(tunnel->GetPeerSerial(), simulation_.GetNetwork().GetIdentity("metadata-0").serial);
@@ -93,7 +94,8 @@ TEST_F(TunnelSetTest, PausedTargetHoldsBackTheSenderButNotTheCarryingChannel) {
   }
   simulation_.RunFor(1s);
   bool is_answered = false;
-  carrier_->Call(MakePing(), 10ms, [&](const CallResult& result) { is_answered = result.ok(); });
+  tunnel_proxy_->Call(MakePing(), 10ms,
+                      [&](const CallResult& result) { is_answered = result.ok(); });
   simulation_.RunFor(1s);
   EXPECT_TRUE(is_answered);
   EXPECT_GT(tunnel->GetQueuedBytes(), 2 * kMiB);
@@ -102,10 +104,10 @@ TEST_F(TunnelSetTest, PausedTargetHoldsBackTheSenderButNotTheCarryingChannel) {
   EXPECT_TRUE(received_ == sent);
 }
 
-TEST_F(TunnelSetTest, RefusalAndLossOfTheCarrierProveNoExitOfTheTarget) {
+TEST_F(TunnelSetTest, RefusalAndLossOfTheProxyProveNoExitOfTheTarget) {
   EXPECT_EQ(OpenTunnel("metadata-0:2")->GetCloseReason().code(), StatusCode::kUnavailable);
   const auto tunnel = OpenTunnel();
-  carrier_.reset();
+  tunnel_proxy_.reset();
   simulation_.RunFor(10ms);
   EXPECT_EQ(tunnel->GetCloseReason().code(), StatusCode::kUnavailable);
   EXPECT_TRUE(target_listener_.ListChannels(pb::ROLE_GATEWAY).empty());

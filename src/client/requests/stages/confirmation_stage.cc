@@ -70,7 +70,8 @@ void ConfirmationStage::ConfirmRequester(Request& request, Time deadline) {
   });
   if (!is_owned || request.blocker_count != 0) return stages_.ordering.Start(request);
   if (request.issued_part_count != 0) {
-    // A snapshot may hold the parts that an earlier tenure stored, but did not acknowledge.
+    // A snapshot may hold the parts that an earlier ownership period stored, but did not
+    // acknowledge.
     if (request.issue_layer != stages_.cut.GetHeadLayer()) request.status = MakeTakeoverError();
     if (!request.status.ok() || request.missing_parts.empty())
       return stages_.ordering.Finish(request);
@@ -90,7 +91,7 @@ void ConfirmationStage::ConfirmRequester(Request& request, Time deadline) {
     request.status = MakeAbandonedError();
     return stages_.ordering.Finish(request);
   }
-  request.tenure = stages_.replication.GetTenure();
+  request.ownership_period = stages_.replication.GetOwnershipPeriod();
   if (request.kind == Request::Kind::kZero) return stages_.trim.PrepareTrim(request);
   stages_.space.ClaimSpace(request);
 }

@@ -17,8 +17,8 @@ void FillStage::PrepareFill(Request& request) {
   MarkCovered("client.fill_prepared");
   const auto on_done = [this, &request](const Status& status, ByteSpan reply) {
     request.status = status.ok() ? request.fill->BuildPayload(reply) : status;
-    if (request.fill->tenure != stages_.replication.GetTenure()) {
-      MarkCovered("client.fill_of_earlier_tenure");
+    if (request.fill->ownership_period != stages_.replication.GetOwnershipPeriod()) {
+      MarkCovered("client.fill_of_earlier_ownership_period");
       request.status = MakeOwnerChangeError();
     }
     if (request.status.ok() && !request.fill->payload.empty())
@@ -45,7 +45,8 @@ void FillStage::IssueFill(Request& request) {
 // A fill changes no content, so it needs no definite outcome. The Flattener repeats it.
 void FillStage::FinishFill(Request& request) {
   stages_.space.ReleaseClaims(request);
-  if (request.tenure != stages_.replication.GetTenure()) request.status = MakeOwnerChangeError();
+  if (request.ownership_period != stages_.replication.GetOwnershipPeriod())
+    request.status = MakeOwnerChangeError();
   stages_.cut.FinishInLayerOrder(request);
 }
 

@@ -62,7 +62,7 @@ void OrderingStage::OvertakeStalledRequests() {
         request->IsIssuedWrite() && (request->was_withdrawn || !request->status.ok());
     if (may_be_repeated || !IsStalled(*request)) continue;
     if (request->IsIssuedWrite() && request->RepeatsZeros()) {
-      if (request->tenure != stages_.replication.GetTenure()) continue;
+      if (request->ownership_period != stages_.replication.GetOwnershipPeriod()) continue;
       stalled_zeroings.push_back(request);
     }
     stalled.insert(request);
@@ -90,7 +90,7 @@ void OrderingStage::OvertakeStalledRequests() {
     request->overtake_time = now;
     request->may_be_overwritten |= request->IsIssuedWrite();
     if (request->IsIssuedWrite()) continue;
-    request->tenure = 0;
+    request->ownership_period = 0;
     request->needs_restart |= request->IsWrite() && request->is_started;
   }
   for (Request* request : overtaking) {

@@ -47,7 +47,8 @@ void MarkMissing(uint32_t segment, const SegmentWrite& write) {
 void ReplicationStage::IssueWrite(Request& request) {
   if (!request.was_withdrawn) {
     // Another gateway or request may have changed its blocks, or a new snapshot may share them.
-    if (request.tenure != tenure_ || request.claim_layer != stages_.cut.GetHeadLayer() ||
+    if (request.ownership_period != ownership_period_ ||
+        request.claim_layer != stages_.cut.GetHeadLayer() ||
         (request.issued_part_count != 0 && request.issue_layer != stages_.cut.GetHeadLayer())) {
       stages_.space.ReleaseClaims(request);
       return stages_.ordering.Start(request);
@@ -179,7 +180,8 @@ void ReplicationStage::ContinueRepeatedZeros(Request& request) {
   stages_.cut.RemoveOlderWrite();
 }
 
-// The write was issued in an earlier tenure, and each part is stored or in `missing_parts`.
+// The write was issued in an earlier ownership period, and each part is stored or in
+// `missing_parts`.
 void ReplicationStage::ResumeWrite(Request& request) {
   stages_.space.ReleaseClaims(request);
   // These keep no record of all the parts that they have yet to store.
@@ -199,7 +201,8 @@ void ReplicationStage::ResumeWrite(Request& request) {
 
 void ReplicationStage::FinishWrite(Request& request) {
   if (request.kind == Request::Kind::kFill) return stages_.fill.FinishFill(request);
-  if (request.status.ok() && request.tenure != tenure_) return ResumeWrite(request);
+  if (request.status.ok() && request.ownership_period != ownership_period_)
+    return ResumeWrite(request);
   BlockRange& unissued = request.unissued_blocks;
   // The next step must issue at least one part.
   while (request.early_stripes.erase(unissued.begin / kStripeBlocks) != 0)
@@ -220,15 +223,15 @@ void ReplicationStage::WithdrawWrites(uint32_t segment) {
   }
 }
 
-void ReplicationStage::EndTenure() {
-  ++tenure_;
+void ReplicationStage::EndOwnershipPeriod() {
+  ++ownership_period_;
   for (Segment& segment : segments_) segment.SuspendWrites();
 }
 
 void ReplicationStage::ResolveWrites(uint32_t segment) {
   if (!segments_[segment].HasFinalOutcomes()) return;
   for (SegmentWrite& write : segments_[segment].TakeWrites()) {
-    if (write.request->tenure == tenure_) {
+    if (write.request->ownership_period == ownership_period_) {
       // It was issued while the others waited for a repair, and has not been sent.
       segments_[segment].Write(std::move(write));
       continue;

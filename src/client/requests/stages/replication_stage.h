@@ -22,10 +22,10 @@ class ReplicationStage : Stage {
 
   // See RequestPipeline.
   void WithdrawWrites(uint32_t segment);
-  void EndTenure();
+  void EndOwnershipPeriod();
   void ResolveWrites(uint32_t segment);
-  // Never 0. It increases at each EndTenure.
-  uint64_t GetTenure() const { return tenure_; }
+  // Never 0. It increases at each EndOwnershipPeriod.
+  uint64_t GetOwnershipPeriod() const { return ownership_period_; }
 
   // Defined in saved_pipeline.cc.
   // Returns the requests that have a SegmentWrite.
@@ -42,7 +42,7 @@ class ReplicationStage : Stage {
   void ResumeWrite(Request& request);
   void FinishWrite(Request& request);
 
-  uint64_t tenure_ = 1;
+  uint64_t ownership_period_ = 1;
 };
 
 }  // namespace petal

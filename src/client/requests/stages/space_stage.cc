@@ -22,7 +22,7 @@ void SpaceStage::ClaimSpace(Request& request) {
 void SpaceStage::AdmitWrite(Request& request) {
   if (request.kind == Request::Kind::kFill) return stages_.fill.PrepareFill(request);
   if (!request.was_withdrawn) return stages_.partial_block.ReadEdges(request);
-  if (request.tenure == stages_.replication.GetTenure())
+  if (request.ownership_period == stages_.replication.GetOwnershipPeriod())
     return stages_.replication.IssueWrite(request);
   space_checker_.ReleaseClaims(request);
   request.status = MakeTakeoverError();
@@ -51,7 +51,7 @@ void SpaceStage::RefuseUnlessStored(Request& request) {
           ApplyToBlock(request, request.GetBlocks().begin, content);
         if (!status.ok()) {
           request.status = status;
-        } else if (request.tenure != stages_.replication.GetTenure()) {
+        } else if (request.ownership_period != stages_.replication.GetOwnershipPeriod()) {
           request.status = MakeTakeoverError();
         } else if (!std::ranges::equal(data, content)) {
           UnmergeRequests(request);

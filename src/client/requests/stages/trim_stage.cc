@@ -61,7 +61,7 @@ void TrimStage::IssueHoleQuery(Request& request) {
 
 void TrimStage::FinishHoleQuery(Request& request) {
   if (!request.status.ok()) return stages_.ordering.Finish(request);
-  if (request.covers_data || request.tenure != stages_.replication.GetTenure())
+  if (request.covers_data || request.ownership_period != stages_.replication.GetOwnershipPeriod())
     return stages_.space.ClaimSpace(request);
   MarkCovered("client.skip_zero_of_hole");
   stages_.ordering.Finish(request);

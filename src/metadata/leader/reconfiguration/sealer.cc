@@ -146,7 +146,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
     const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
     if (!is_still_needed) co_return std::nullopt;
     std::optional<SegmentConfig> config = BuildConfig(attempt, requirement);
-    if (!config && !(requirement && HasAuthority(evidence, *requirement))) {
+    if (!config && !(requirement && HasSourceReplica(evidence, *requirement))) {
       const bool has_salvaged = co_await catch_up_stage_.SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
@@ -172,7 +172,7 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
   if (!HasDamagedTail(facts, evidence)) requirement = FindRequirement(facts, evidence);
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
-    if (requirement && requirement->is_continuous && HasAuthority(evidence, *requirement)) {
+    if (requirement && requirement->is_continuous && HasSourceReplica(evidence, *requirement)) {
       std::erase_if(others, [&](StoreId store) { return facts.GetStore(store).is_straggler; });
     }
     co_await seal_stage_.SealReplicas(attempt, std::move(others));

@@ -43,7 +43,7 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   if (record.flatten().is_running()) view.set_flatten_block(record.flatten().next_block());
   view.set_generation(record.generation());
   view.set_owner_instance(record.owner_instance());
-  view.set_tenure_start(record.tenure_start());
+  view.set_ownership_period_start(record.ownership_period_start());
   view.set_head_layer(record.head_layer());
   view.set_has_pending_snapshot(disk.HasPendingSnapshot());
   view.set_group_cut_phase(disk.GetGroupCutPhase());

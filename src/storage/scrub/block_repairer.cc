@@ -1,4 +1,4 @@
-#include "storage/scrub/healer.h"
+#include "storage/scrub/block_repairer.h"
 
 #include <spdlog/spdlog.h>
 
@@ -145,10 +145,10 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
   co_return records;
 }
 
-Healer::Healer(Replica& replica)
+BlockRepairer::BlockRepairer(Replica& replica)
     : replica_(replica), store_(replica.GetStore()), loop_(store_.GetContext().node.loop) {}
 
-std::vector<BlockRange> Healer::LoadDamage(const Replica& replica) {
+std::vector<BlockRange> BlockRepairer::LoadDamage(const Replica& replica) {
   LocalStore& store = replica.GetStore();
   std::vector<BlockRange> ranges = store.GetBlocks().ListDamagedBlocks(replica.GetId());
   for (const pb::ScrubState::DamagedDisk& saved :
@@ -162,14 +162,14 @@ std::vector<BlockRange> Healer::LoadDamage(const Replica& replica) {
 
 // The index marks only the records that were copied without data. The others keep theirs, because
 // a later read may succeed.
-void Healer::SaveDamage() const {
+void BlockRepairer::SaveDamage() const {
   auto& disks = *store_.GetProperties().GetScrubState().mutable_damaged_disks();
   disks.Clear();
   for (const Replica* replica = store_.FindReplicaFrom({}); replica != nullptr;
        replica = store_.FindReplicaFrom({replica->GetId().disk, replica->GetId().index + 1})) {
-    const Healer* healer = replica->FindHealer();
-    if (healer == nullptr || !healer->HasDamage()) continue;
-    const BlockRange bounds = healer->damaged_.GetBounds();
+    const BlockRepairer* block_repairer = replica->FindBlockRepairer();
+    if (block_repairer == nullptr || !block_repairer->HasDamage()) continue;
+    const BlockRange bounds = block_repairer->damaged_.GetBounds();
     if (disks.empty() || disks.rbegin()->disk() != replica->GetId().disk) {
       if (disks.size() == kMaxSavedDiskCount) break;
       disks.Add()->set_first_block(bounds.begin);
@@ -182,7 +182,7 @@ void Healer::SaveDamage() const {
   store_.GetProperties().Save();
 }
 
-void Healer::InsertBlocks(BlockRange blocks) {
+void BlockRepairer::InsertBlocks(BlockRange blocks) {
   if (damaged_.GetRangeCount() >= kMaxExactRangeCount) {
     has_groups_ = true;
     blocks = {blocks.begin / kGroupBlockCount * kGroupBlockCount,
@@ -191,7 +191,7 @@ void Healer::InsertBlocks(BlockRange blocks) {
   damaged_.Add(blocks);
 }
 
-void Healer::AddDamagedBlocks(BlockRange blocks) {
+void BlockRepairer::AddDamagedBlocks(BlockRange blocks) {
   if (is_in_pass_) reported_during_step_.Add(blocks);
   if (damaged_.Contains(blocks) && !has_groups_) return;
   InsertBlocks(blocks);
@@ -202,33 +202,33 @@ void Healer::AddDamagedBlocks(BlockRange blocks) {
   SchedulePass(Duration::zero());
 }
 
-void Healer::AddSuspectBlocks(BlockRange blocks) {
+void BlockRepairer::AddSuspectBlocks(BlockRange blocks) {
   if (damaged_.Contains(blocks) || suspects_.GetRangeCount() >= kMaxExactRangeCount) return;
   suspects_.Add(blocks);
   Wake();
 }
 
-void Healer::HandleWrite(BlockRange blocks) {
+void BlockRepairer::HandleWrite(BlockRange blocks) {
   // A snapshot may still see the damaged record.
   if (damaged_.Overlaps(blocks)) SchedulePass(kMinRetryDelay);
 }
 
-void Healer::HandleViewChange() {
+void BlockRepairer::HandleViewChange() {
   if (HasDamage()) SchedulePass(Duration::zero());
 }
 
-void Healer::SchedulePass(Duration delay) {
+void BlockRepairer::SchedulePass(Duration delay) {
   retry_delay_ = delay;
   pass_time_ = std::min(pass_time_, loop_.GetTime() + delay);
   Wake();
 }
 
-void Healer::Wake() {
+void BlockRepairer::Wake() {
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Run());
   wake_(true);
 }
 
-Task<> Healer::Run() {
+Task<> BlockRepairer::Run() {
   while (true) {
     Future<bool> woken(loop_);
     wake_ = woken.GetSetter();
@@ -270,14 +270,14 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   co_return ListDamagedRecords(result);
 }
 
-Task<> Healer::VerifySuspectBlocks() {
+Task<> BlockRepairer::VerifySuspectBlocks() {
   std::vector<BlockRange> ranges = suspects_.ListRanges({0, kSegmentBlockLimit}, kStepRecordCount);
   const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
   for (const BlockRange range : ranges) suspects_.Remove(range);
   if (records.ok()) replica_.RecordDamage(*records);
 }
 
-Task<> Healer::RunPass() {
+Task<> BlockRepairer::RunPass() {
   has_new_damage_ = false;
   RestoreFailures failures;
   uint64_t unrestored_count = 0;
@@ -314,7 +314,7 @@ Task<> Healer::RunPass() {
   unrestored_count_ = unrestored_count;
 }
 
-void Healer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
+void BlockRepairer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
   if (!HasDamage()) return;
   is_reported_ = pass_count_ != 0;
   pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();

@@ -39,9 +39,9 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
 // The damaged blocks of one replica. It asks the other replicas for them, offline ones too, until
 // they are restored or overwritten. Heartbeats report them, and the leader drops no replica of the
 // segment before all have answered.
-class Healer {
+class BlockRepairer {
  public:
-  explicit Healer(Replica& replica);
+  explicit BlockRepairer(Replica& replica);
 
   // Returns the blocks of `replica` that may have been damaged when its store was last stopped.
   static std::vector<BlockRange> LoadDamage(const Replica& replica);
