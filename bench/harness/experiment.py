@@ -70,6 +70,8 @@ class Setup:
     prepare: Callable[[LocalCluster], None] = lambda cluster: None
     # Otherwise the load generator runs its own gateways.
     uses_nbd: bool = False
+    # The resolution in time of each disk's p99.
+    window_seconds: float = 1
 
     @contextlib.contextmanager
     def run_cluster(self) -> Iterator[LocalCluster]:
@@ -192,7 +194,7 @@ def hold_open_loop(setup: Setup, capacity: Capacity, cluster: LocalCluster) -> I
     """Holds the load until the block ends, then reads every disk back."""
     options = setup.options
     arguments = [get_warmup(options), "--duration=2h", f"--interval={_INTERVAL_SECONDS}s",
-                 "--window=1s"]
+                 f"--window={setup.window_seconds}s"]
     if options.load < 1:
         arguments += [f"--rate={options.load * capacity.client_iops:.0f}", "--depth=1024"]
     else:
