@@ -19,10 +19,13 @@ constexpr double kHeavyDemandRatio = 8;
 // It stays heavy down to this fraction of that threshold, because releasing its queue would delay
 // the light disks, which raises their demand.
 constexpr double kHysteresisFactor = 0.25;
+// The limit of the guaranteed window on a slow device.
 constexpr double kMaxGuaranteedWindow = 16;
+// On a faster one, the heavy disks may share what it completes in this time, each up to half.
+constexpr double kSharedQueueSeconds = 0.016;
 // On the target of a copy, the window is at least what the device completes in this time.
 constexpr double kCopyTargetQueueSeconds = 0.008;
-constexpr double kMaxCopyTargetWindow = 64;
+constexpr double kMaxFastDeviceWindow = 64;
 
 }  // namespace
 
@@ -227,14 +230,17 @@ void FairScheduler::ClassifyFlows(Time now) {
       light_mean_unit_count += flow.mean_unit_count;
     }
   }
+  const double completion_rate = load_.GetCompletionRate(now);
+  const double max_window =
+      std::clamp(kSharedQueueSeconds * completion_rate / std::max(2U, heavy_flow_count_),
+                 kMaxGuaranteedWindow, kMaxFastDeviceWindow);
   // A device that many disks keep busy cannot reach its idle latency, and needs its group commits.
-  min_window_ = std::min(kMaxGuaranteedWindow,
-                         std::max<double>(heavy_flow_count_, 2 * light_mean_unit_count));
+  min_window_ = std::max(std::min<double>(kMaxGuaranteedWindow, heavy_flow_count_),
+                         std::min(max_window, 2 * light_mean_unit_count));
   // Nor can the target of a copy, and a heavy disk must not pay for the delay that repair causes.
   if (load_.IsCopyTarget(now)) {
     min_window_ = std::max(
-        min_window_,
-        std::min(kMaxCopyTargetWindow, kCopyTargetQueueSeconds * load_.GetCompletionRate(now)));
+        min_window_, std::min(kMaxFastDeviceWindow, kCopyTargetQueueSeconds * completion_rate));
   }
 }
 

@@ -105,6 +105,25 @@ TEST_F(FairSchedulerTest, HeavyDiskDoesNotPayForTheDelayOfACopy) {
   EXPECT_NE(queued_count_, 0);
 }
 
+TEST_F(FairSchedulerTest, AHotDiskAmongBusyOnesKeepsItsShareOfAFastDevice) {
+  free_times_.resize(8);
+  RunLightDisk(1s);
+  StartClosedLoop(1, 40);
+  for (DiskId disk = 2; disk < 32; ++disk) StartClosedLoop(disk, 1);
+  RunLightDisk(3s);
+  ResetCounters();
+  RunLightDisk(2s);
+  EXPECT_EQ(queued_count_, 0);
+  EXPECT_GT(GetUtilization(1, 2s), 0.55);
+
+  // A deeper queue is still bounded, by twice the 30 requests of the other disks.
+  StartClosedLoop(1, 1000);
+  RunLightDisk(3s);
+  ResetCounters();
+  RunLightDisk(2s);
+  EXPECT_LT(GetLightP99Ratio(), 100.0 / 8 + 1);
+}
+
 TEST_F(FairSchedulerTest, QueuesNothingAmongEqualDisks) {
   for (DiskId disk = 1; disk <= 8; ++disk) StartClosedLoop(disk, 32);
   simulation_.RunFor(5s);
