@@ -55,6 +55,7 @@ RUNS = {
                         "stop_stall_ms="),
     "server-death": (f"{EXPERIMENT} --scenario silent", "read_stall_ms="),
     "snapshots": (f"{CLUSTER} --disk-mib 8 --seconds 0.2 --rounds 1", "longest_write_in_delete_ms"),
+    "stalls": (f"{EXPERIMENT} --rate 200", "pause_return="),
     "tls_cost": ("", "with TLS"),
     "vm-cost": (f"{CLUSTER} --servers 3 --protocol nbd --seconds 1", "guest_iops=[1-9]"),
     "workloads": (f"{CLUSTER} --suites light-load --seconds 0.5", "=[1-9]"),
