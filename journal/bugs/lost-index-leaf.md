@@ -74,7 +74,7 @@ Three more defects came from that work:
 
 **What still waits** for an overwrite or `disk recover`: a leaf that was rewritten during an absence with an overflow, unless a spare with an unbroken run covers it; and a block of which the
 peer has an abandoned write. The peer keeps the older data, but can find it only by its checksum. Random schedules that destroy up to all leaves of one server end in
-the first wait once in 1,800 runs with change logs of 4 to 200 entries, and in the second 13 times in 600 runs with abandoned writes.
+a wait in 4 of 3,600 runs with change logs of 4 to 200 entries, in none of 2,700 with the default, and in 13 of 600 with abandoned writes.
 In 2 of 17 waits of the second kind, `disk recover` at first left the blocks unreadable: it salvaged only beside a `syncing` replica, and dropped an expelled one that had returned.
 
 A variant of the simulator destroyed half of one server's leaves beside an absence in every seed. Its 300 seeds lost 3,099 leaves, and no block.
