@@ -64,6 +64,14 @@ The median storage machine had 0.6 core stolen. These changes and the fix of the
 
 For comparison, 0.2.0 held 600,000 a second with two copies and without gateways, on other machines. Its steady write p99 was 103 ms, its longest request took 3.1 s, and its peak was 1,315,859 a second.
 
+## A stall in the smoke test
+
+`test_fleet_verifies_three_copies_through_every_fault` failed once on an overloaded machine: writes to two of its four disks got no answer for 120 s. No read was wrong. Its logs were not kept.
+**The cause is not confirmed:** about 300 further runs passed, also on one shared core and with a late start.
+
+The test destroyed two servers 2.7 s after a first one, without waiting for the repair. If that repair is late, all three copies can be gone, and destroying the three together stalled 4 of 8 runs.
+The test now has one run for each loss, and prints the cluster's events when it fails. Another such failure would be a defect of petal.
+
 ## The rehearsal
 
 One host, 127.0.0.1, had every group: 5 metadata servers, 240 storage servers in six racks, 20 joining, 400 gateways and 4 generators. It needs about 50 GB of memory.

@@ -139,11 +139,15 @@ def test_fleet_control(fleet):
     assert re.search(r"\| control at 200 \| [1-9]", fleet.run_command("report"))
 
 
-def test_fleet_verifies_three_copies_through_every_fault(fleet):
+# The schedule waits for no repair, so both losses in one run could destroy all three copies.
+@pytest.mark.parametrize("loss", ["server-loss", "double-loss"])
+def test_fleet_verifies_three_copies_through_every_fault(fleet, directory, loss):
     fleet.run_command(
-        "measure", "steady@0.5", "server-loss", "growth", "double-loss", "pauses", "leader-loss",
-        "rack-loss", "power-loss", "load-steps", "--rate=200", "--disks=4", "--setup-seconds=4",
+        "measure", "steady@0.5", loss, "growth", "pauses", "leader-loss", "rack-loss",
+        "power-loss", "load-steps", "--rate=200", "--disks=4", "--setup-seconds=4",
         "--time-scale=0.05", "--bench-arguments=--copies 3 --disk-size 1M --working-set 1M")
+    # pytest shows the events if the report fails.
+    print((directory / "output" / "events").read_text())
     report = fleet.run_command("report")
     assert "| steady, at 50% |" in report
     assert "| 250% of the rate |" in report
