@@ -68,7 +68,12 @@ void Segment::SendAll() {
 }
 
 void Segment::ScheduleRetry() {
-  retry_timer_.StartIfIdle(retry_delay_, [this] {
+  // In a long outage all segments retry at the same instant, so that they share their packets.
+  const Duration delay =
+      retry_delay_ < kMaxRetryDelay
+          ? retry_delay_
+          : kMaxRetryDelay - context_.GetLoop().GetEventTime().time_since_epoch() % kMaxRetryDelay;
+  retry_timer_.StartIfIdle(delay, [this] {
     retry_delay_ = retry_delay_ < kShortOutageRetryDelay
                        ? std::min(kShortOutageRetryDelay, retry_delay_ * 2)
                        : std::min(kMaxRetryDelay, retry_delay_ * 5 / 4);

@@ -11,6 +11,12 @@
 namespace petal {
 namespace {
 
+// `bytes` are those of one write. A channel writes each frame's header separately.
+bool HasFrameHeader(const std::string& bytes, FrameType type) {
+  return bytes.size() == sizeof(FrameHeader) &&
+         LoadStruct<FrameHeader>(AsBytes(bytes)).type == type;
+}
+
 class StormTest : public Scenario {
  protected:
   static constexpr size_t kServerCount = 120;
@@ -30,11 +36,8 @@ class StormTest : public Scenario {
     uint64_t request_count = 0;
     auto& filter = network_.GetOptions().filter_output;
     filter = [&](const std::string& host, std::string& bytes) {
-      // A channel writes each frame's header separately.
-      if (host == GetGateway(0).GetName() && bytes.size() == sizeof(FrameHeader) &&
-          LoadStruct<FrameHeader>(AsBytes(bytes)).type == FrameType::kRequest) {
+      if (host == GetGateway(0).GetName() && HasFrameHeader(bytes, FrameType::kRequest))
         ++request_count;
-      }
       return std::exchange(bytes, {});
     };
     simulation_.RunFor(duration);
@@ -256,6 +259,27 @@ TEST_F(StormTest, SilentRackAddsLittleTrafficWhileTheLeaderIsLate) {
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
   ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 30s));
+}
+
+TEST_F(StormTest, RetriesOfALongOutageShareTheirPackets) {
+  ConnectGatewayToAllServers();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Kill();
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
+  // The servers refuse every lease renewal until they have registered.
+  simulation_.RunFor(10s);
+  std::set<Duration> send_times;
+  network_.GetOptions().filter_output = [&](const std::string&, std::string& bytes) {
+    if (HasFrameHeader(bytes, FrameType::kIoRequest))
+      send_times.insert(simulation_.GetElapsedTime());
+    return std::exchange(bytes, {});
+  };
+  simulation_.RunFor(10s);
+  network_.GetOptions().filter_output = nullptr;
+  EXPECT_THAT(send_times,
+              ::testing::SizeIs(::testing::AllOf(::testing::Ge(10), ::testing::Le(30))));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(WriteDisk());
 }
 
 TEST_F(StormTest, GatewayRelaysToManyServersAtOnce) {
