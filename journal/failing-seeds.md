@@ -16,6 +16,7 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 522655 | `bba8056d` | re-mirroring never ends | Four segments were twice as large as the mean that spares reserve. Their spare filled its device, and two copies then each waited for the space of the other's surplus replica. | known issue |
 | 522818, 522854, 525104 | `bba8056d` | no intact copy of a block | A lost index leaf beside an absent server. | open |
 | 525118 | `bba8056d` | a write has one copy | The checker was wrong. The only metadata server died 5 ms after a new server's start, which it counted as registered. [No gateway can know](bugs/isolated-gateway-misses-added-server.md#what-the-gateway-cannot-know) of that server. | checker corrected |
+| 534950 | `13619890` | a disk waits for a witness | The test was wrong. Its operator trusts a server whose only witness is a crashed restore command, but matched a former name of that command's gateway. | test corrected |
 
 ## The replaced tests
 

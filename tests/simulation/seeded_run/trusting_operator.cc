@@ -14,7 +14,7 @@ namespace {
 
 std::set<std::string> ListServersWithoutWitness(const pb::ClusterStatus& status) {
   // The gateway of a crashed BackupCommand never returns.
-  static const std::regex kNoWitness("no other node|the return of command-[0-9]+ can");
+  static const std::regex kNoWitness("no other node|the return of export-[0-9a-f]+ can");
   std::set<std::string> names;
   for (const pb::ProblemInfo& problem : status.problem_details()) {
     if (problem.kind() == "witness_missing" &&
