@@ -67,8 +67,33 @@ On the idle machine, one run of each with two copies. **Every time still misses 
 | array tables alone | 0.15, 0.16, 0.15 | 1.76 | | | |
 | with socket workers | 0.13, 0.12, 0.12 | 1.50 | 1.34 | 1.31 | 16.7 |
 
-A run with 100,000 disks had not finished building its state and connecting when it was stopped after 85 s. So linear cost is not shown, and
-the two fixes for unplanned elections were not confirmed at that size. Before them, a server took 1.6 s there on a loaded machine.
+## 100,000 disks
+
+[Three runs](../docs/scale.md#the-leader-on-one-machine) on a shared machine had no unplanned election. With 3.3 times the disks, a server took 2.2 times as long as with 30,000,
+and a rack 4.3 to 5.9 times. Before the two changes, a server took 1.6 s on a loaded machine.
+
+The rack is not linear because periodic work grows with the state too, and leaves less of the thread for the failover. A profile of 3 s late in one run:
+
+| work | share of the thread | why it repeats |
+|---|---|---|
+| `UpdateReservations` | 15% | Every 3 s, for each spare that has been chosen so far. |
+| `CountInheritedReads` | 10% | It scans the failed stores' segments again every 2 s. |
+| disk usages in heartbeats | 9% | One entry for each disk of each device. |
+
+## The goals and the attempts at each
+
+The attempts are **A**, [batches on a thread pool](batched-failover.md); **B**, array tables; and **C**, socket workers. Figures are for 30,000 disks on the idle machine.
+
+| goal | limit measured | attempts |
+|---|---|---|
+| a server: 100 ms | 116 to 128 ms; with three copies 96 to 105 ms | A 0.31 s, B 0.15 s, C |
+| a rack: 1 s | 1.5 s, with two or three copies | A 3.2 s, B 1.8 s, C |
+| a server with the leader: 1 s | 1.3 s; three copies were not measured | A 1.8 and 3.8 s; B with C |
+| cold start: 15 s | 17 s; with three copies 19 s | A 35 s; B with C, and the handshake workers |
+| a rack's return: 1 s, no storm | No segment is unserved, and there is no election. Its changes take 11 s. | None was aimed at that time. |
+| no unplanned election | met on the idle machine | [On saturated machines](bugs/election-storm.md) a few remain. |
+| administration within 1 s | 0.7 s, but 2.1 s during a change of leader, and longer in a cold start | A counts segments on all threads, and B shortens `status`. Nothing was aimed at the two exceptions. |
+| 100,000 disks, at linear cost | They work. A rack's cost is not linear. | `PlaceDisk` no longer reads every disk, and backups use all threads. Nothing was aimed at the periodic work. |
 
 ## Not tried
 
@@ -76,3 +101,4 @@ the two fixes for unplanned elections were not confirmed at that size. Before th
 2. Let a restarted follower get its connections at once.
 3. Take snapshots without stopping the loop, so that followers need not wait longer for a paused leader.
 4. A new leader should not scan every segment three times, nor encode the views of unchanged disks.
+5. Postpone the periodic work on reservations and disk usages while a failover is queued, and count inherited reads once for each failure.

@@ -37,8 +37,26 @@ All of these grow with gateways times servers. Two more defects kept the cluster
 The displaced member reports the false timeout itself, because only it knows that it was running. So a crash never lengthens the timeout, and nor does a single pause.
 We rejected a heartbeat thread: the followers' loops stall too, and it would keep a leader whose loop hangs.
 
+Two further changes were measured in other ways:
+
+| change | effect |
+|---|---|
+| A node's timeouts for its session, and for a tunnel, grow by twice its recent round trip to the leader. | In the simulator, with a leader that stalls for 2.5 s at a time, a bypass took 7.6 s instead of 45 s. With 4 s it took 25 s instead of over a minute. With 8 s it still takes over a minute. |
+| In a long outage, all segments of a gateway retry at the same instant. | A power loss of 10 s, at a quarter of the size on 4 cores, one run each: 89,000 TCP segments a second instead of 130,000, and a longest request of 56 s instead of 63 s. |
+
+**At full size,** on 20 shared cores and without the last change, the rack's loss caused 2 elections, and the CPU use was back at its steady level after 12 s. That run has no latencies, because we stopped it.
+
 **Tests.** Without the fix, `ElectionTest.ElectionsEndWhileEveryLeaderStalls` has 167 leaders, and the gateway of
-`StormTest.SilentRackAddsLittleTrafficWhileTheLeaderIsLate` sends 7,262 requests instead of 745. See also `SlowLeaderTest`.
+`StormTest.SilentRackAddsLittleTrafficWhileTheLeaderIsLate` sends 7,262 requests instead of 745. `RetriesOfALongOutageShareTheirPackets` has 3,838 instants of sending instead of at most 30. See also `SlowLeaderTest`.
+
+## What remains
+
+**A cold start on one saturated machine is still slow.** The full-size run had not recovered 70 s after its servers were started, with 5 leaders in that time. The benchmark had
+restarted only 207 of the 240 servers, which confounds it. The half-size run had not recovered after 45 s. Neither was repeated with the last change.
+Gateways used over half of the cores: first for up to 125,000 refused connections a second, and then for refused lease renewals. Each of the 88,000 connections also needs a handshake.
+
+The probe budget has a cost: while dozens of a gateway's servers are silent and none has a route, one more server that a relay would reach waits for its turn, at two a second.
+It is reported to the leader meanwhile.
 
 ## Recipe
 
