@@ -17,6 +17,7 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 522818, 522854, 525104 | `bba8056d` | no intact copy of a block | A lost index leaf beside an absent server. | open |
 | 525118 | `bba8056d` | a write has one copy | The checker was wrong. The only metadata server died 5 ms after a new server's start, which it counted as registered. [No gateway can know](bugs/isolated-gateway-misses-added-server.md#what-the-gateway-cannot-know) of that server. | checker corrected |
 | 534950 | `13619890` | a disk waits for a witness | The test was wrong. Its operator trusts a server whose only witness is a crashed restore command, but matched a former name of that command's gateway. | test corrected |
+| 536380 | `13619890` | a write of new data takes 6.95 s | It waited for a copy to a device that was 95% full. The copy waited for the 5% that the device had allowed the gateways up to 7.5 s earlier. | known issue, without a test |
 
 ## The replaced tests
 
