@@ -132,4 +132,6 @@ each defect. An *independent* test or review is one by a language model that did
 
 - [Measurements against targets and earlier releases](targets-and-releases.md)
 - [The I/O path of 0.6.0 against 0.5.0](io-path-results.md)
+- [0.6.0 beside 0.5.0, the baseline and Ceph](final-comparison.md)
+- [Measurements of earlier builds](earlier-measurements.md)
 - [The failing seeds of 0.6.0](failing-seeds.md)

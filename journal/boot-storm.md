@@ -39,3 +39,8 @@ The latencies show that machine more than petal, and neither confirm nor refute 
 | after, tmpfs | 3.1 and 27 ms | 3.1 and 5.2 ms |
 
 The cause of the 1.3 s was not established. It did not occur on tmpfs, and over 100 processes were waiting for that file system's disk two minutes later.
+
+## An idle machine
+
+[Three runs on real files](../docs/performance.md#clones-and-backups) gave ratios of 1.5 to 2.0 with all servers, and **2.6 to 3.1 while a server dies, which misses the target**.
+The other disks' longest request then took 53 to 62 ms, against 13 to 18. An earlier build gave 2.14 (1.85 to 2.36). A kill without a storm was not measured as a control.

@@ -43,4 +43,4 @@ The work on 0.5.0 began with a list of the bugs of 0.4.0. Most have a file `bugs
 | 2.20 | Health took 17 to over 60 s after a server's return. | 0.4.0 fixed [the likely causes](repair-controller.md#slow-returns), which are not proven. |
 | 2.21 | A first relay stayed silent, a healthy server was bypassed beside a paused one, and a saturated host stalled requests for 15.4 s. | [Not explained](blackbox-checker.md). |
 | 3.5, 3.8 | A compromised storage server reaches every disk, and a deleted disk's blocks stay on the device. | [Documented](../docs/security.md). |
-| 4.4 | An overloaded host caused 37 bypasses in an hour. | [Documented](../docs/failures.md#stragglers-and-false-alarms). |
+| 4.4 | An overloaded host caused 37 bypasses in an hour. | [Documented](earlier-measurements.md#stragglers-and-false-alarms). |

@@ -21,7 +21,7 @@ at the returns after a kill, a pause, a kill and a pause, of 2 s each.
 B was chosen, for segments that survive a further failure. It replaces a rule that paused only above 30 ms of mean latency. C lengthens the repair for little gain.
 A was the first guess, since latency doubled within 100 ms of a return. It raised the stall beside a slow device from 446 to 799 ms, for a reason that was not found. It is commit `9224eca5`.
 
-**Limit.** [Real processes](../docs/failures.md#stalls-on-rate-limited-devices) on a busy machine miss all three goals; they exceed 30 ms without a fault. Those runs show B's gain only for the
+**Limit.** [Real processes](earlier-measurements.md#stalls-on-rate-limited-devices) on a busy machine miss all three goals; they exceed 30 ms without a fault. Those runs show B's gain only for the
 return from a pause with three copies. With two copies, kills and pauses were slower than with 0.5.0, also in two further runs without a warm-up (80 to 150 against 58 to 87 ms for a kill,
 100 to 207 against 77 to 138 ms for a pause, and 219 and 446 against 150 and 174 ms for a restart). Simulated time shows no such difference, and [a later trace](failover-trace.md) on real files found eight times the segments.
 

@@ -5,7 +5,7 @@ against when 0.4.0 was prepared: the project's targets, the earlier releases, an
 
 ## Performance on one machine (0.3.0 unless stated)
 
-[The page](../docs/performance.md) has the methods.
+[Earlier measurements](earlier-measurements.md) has the methods.
 
 ### Beside Ceph
 
@@ -105,7 +105,7 @@ and through NBD from 528 to 723 MiB/s of writes and from 854 to 1,382 of reads. 
 
 ## Failures under load
 
-[The page](../docs/failures.md) has the methods.
+[Earlier measurements](earlier-measurements.md) has the methods.
 
 ### Stalls on real files (0.4.0)
 

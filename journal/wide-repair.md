@@ -74,6 +74,9 @@ instead of 96, from 66 (gates of 1 and 1.5).
   Two more such runs on another overloaded machine gave 6.6 and 10.3. All eight also had fuller devices, but three more with emptier ones gave 7.3, 9.9 and 6.7.
   One run at a high priority gave 9.1 GB/s, with the worst p99 at 1.6 times its usual value.
 
+Without client load, 0.5.0 gave 21, 27, 22 and 19 GB/s at factor 1,000, and 24, 25, 25 and 26 at factor 250. On 1,008 servers, its placement rules
+needed 194 MB/s of the busiest device with two copies, and 198 with three.
+
 ## An idle machine
 
 One run each, with two copies and 504 disks: 9.6 GB/s at factor 1,000 with a worst p99 ratio of 2.2, and 8.7 GB/s at factor 250 with 1.4.

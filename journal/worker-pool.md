@@ -113,7 +113,7 @@ of three alternating runs of 0.8 s, on a disk of 64 MiB. fio did not verify data
 | and higher limits | 214,000 (21) | 185,000 (24) | 861 (3,680) | 984 | 1,204 (2,191) |
 
 The last row allowed 1,024 requests a disk and 64 MiB in total. The product has 512 and 48 MiB, which cover these loads.
-[Verified runs](../docs/performance.md#one-disk-and-sequential-transfers) agree. With 16 KiB requests at depth 256, the longest latency at a server's kill
+[Verified runs](io-path-results.md) agree. With 16 KiB requests at depth 256, the longest latency at a server's kill
 was 14 to 16 ms against 18 to 20 with jobs, and at its pause 40 to 41 against 41 to 47.
 
 Only NBD reads reach the IOPS goal, and no row reaches 2 GiB/s. Open points:
@@ -162,4 +162,4 @@ with parts switched off. The table has median rates, and the gateway's CPU µs p
 
 The workers now stay only while the rate is 1.2 times that of the saturated loop. A trial without a gain lasts 120 ms, and is repeated after a delay
 that doubles up to 8 s. The polling was removed: its gain is within the noise, and it keeps a thread busy at any load above 8,000 IOPS.
-Long NBD replies reach a worker without a copy. None of these three changes was measured alone.
+Long NBD replies reach a worker without a copy. None of these three changes was measured alone; [a later run](final-comparison.md#the-io-path) has them together.
