@@ -1,6 +1,6 @@
 # A write that a new owner keeps can have one copy (open)
 
-**Found by** an independent tester (a model), in 1 of about 2,000 random schedules with slow links between the servers, abandoned requests and damage of one server.
+**Found by** an independent test, in 1 of about 2,000 random schedules with slow links between the servers, abandoned requests and damage of one server.
 
 **Symptom.** A server of a two-copy segment and the gateway fail together, while a write has reached only the survivor. Later, that block is
 damaged on the survivor. It reads `EIO` for good, although the first server returns with the acknowledged version. No read is wrong.

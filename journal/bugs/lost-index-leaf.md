@@ -68,7 +68,7 @@ Three more defects came from that work:
 
 | defect | found by | fix |
 |---|---|---|
-| A peer's hole at the start of a generation was taken for that of a new replica, and replaced. | an independent tester (a model), in 1 of 760 schedules | Only a replica that started empty has no content. |
+| A peer's hole at the start of a generation was taken for that of a new replica, and replaced. | an independent test, in 1 of 760 schedules | Only a replica that started empty has no content. |
 | A sealed merge counted a spare's lost record as reverting an abandoned write. The copy then omitted it, because the spare had never had the block, and the write took effect. | reading | Fetches of the index resolve lost records like fetches of data. |
 | For the same reason, a salvage replaced blocks by zeros. | reading | Its plan omits those records. |
 
