@@ -119,6 +119,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [A Spin model of the replication protocol](spin-model.md)
 - [Why 130,000 seeds missed two wrong merges](repair-model.md)
 - [Black-box checker](blackbox-checker.md)
+- [The independent check of 0.6.0's promises](final-check.md)
 - [The black-box checker's exemptions](blackbox-exemptions.md)
 - [How the load generator verifies reads](bench-verifier.md)
 - [Where the documents contradicted each other or the requirements](promises-against-documents.md)

@@ -1,8 +1,8 @@
 # The reproduction scripts of earlier bugs, run on 0.6.0
 
 Independent tests left 98 scripts for the entries of `bugs/` that begin with W (lost or wrong data), H (hangs) and E (others). They drive real processes, and are not in
-this repository. On the builds of `4e21675e` and its last draft, 80 passed unchanged, among them H4, H17 and H25. None showed lost or wrong data. These are the other 18.
-The W cases, H4, H17 and H25 had the same results on `ea71f2b7`.
+this repository. On `3cd160c0`, 82 passed unchanged, among them H4, H17 and H25. Of the other 16, ten are inapplicable, five pass with an adapted script, and E6 fails.
+On `88bdc675`, 80 passed: H8 and W17 ended early too. None showed lost or wrong data.
 
 ## Inapplicable
 
@@ -19,6 +19,7 @@ The W cases, H4, H17 and H25 had the same results on `ea71f2b7`.
 | W12, reattach | It needs a rollback that the leader misses, but host memory reveals all eight. | With that memory cleared it passes: no block has old data. |
 | W13 | It expects `disk list` to succeed, but the leader with the old image refuses. | With the refusal accepted it passes: the read waits. |
 | E5, H19 | They write on several TCP connections. By default a new writer supersedes the older connections, which are closed at their next write, without an acknowledgement. | With `nbd_multi_conn = true` both pass. |
+| W17 | On a loaded machine, its write can fail with the [documented `EIO`](../docs/promises.md#exact-limits) of a replaced shared owner. | Unchanged, it passed 7 of 8 runs, as 0.5.0 did. |
 | H8 | It assumes that a write cannot pass a partition before the gateway is killed. A relay now often carries it. | Of 30 runs, 14 passed, 14 ended because the write was acknowledged, and 2 read that unacknowledged write, which P2 allows. None waited. |
 
 ## Failures
@@ -26,4 +27,4 @@ The W cases, H4, H17 and H25 had the same results on `ea71f2b7`.
 | case | result |
 |---|---|
 | E6, without `--saved` | The [known defect](bugs/e6-resize-notification.md) with QEMU 7.2. |
-| H23, slow server link | It failed 2 of 6 runs on a heavily loaded machine; 0.5.0 failed none of 4. In both failures, the link's queue got the bypassed server declared down. That ends its bypass for slowness, as in 0.5.0, so it returned without the bandwidth test. Keeping the bypass would delay every return from a pause by 0.5 s. It is open: `KnownBugSlowServerReturnsAfterItWasDeclaredDown`. |
+| H23, slow server link | It passed on both commits. Earlier, it failed 2 of 6 runs on a heavily loaded machine; 0.5.0 failed none of 4. In both failures, the link's queue got the bypassed server declared down. That ends its bypass for slowness, as in 0.5.0, so it returned without the bandwidth test. Keeping the bypass would delay every return from a pause by 0.5 s. It is open: `KnownBugSlowServerReturnsAfterItWasDeclaredDown`. |
