@@ -21,7 +21,7 @@ Before that, 24 runs on commits from `88bdc675` to `13619890` recorded 5.4 milli
 | three copies survive two servers, or a rack and one more | held | 12 destructions on 9 servers in 3 racks, also with the leader and during growth; 4 site failures without one server. | `3cd160c0` |
 | their stall: 0.5 s, or 1 s with a rack or the leader | met in 3 of 4 runs | Final: 0.36 s, 0.28 s with a rack, 0.49 s with the leader. One earlier run had 1.64 s during growth, which was not diagnosed. | `3cd160c0`; `07d8c00b` |
 | a handover disconnects nobody | held | 12 handovers; at most 0.44 s, and 1.87 s in an earlier run. | `3cd160c0` |
-| a rolling upgrade from `e850675` | held | 10 nodes in random order, with 20 faults between; 3 earlier orders. | `3cd160c0` |
+| a rolling upgrade from `e850675` | held | 10 nodes in random order, with 20 faults between; 4 earlier orders. | `3cd160c0` |
 | a paged index changes no answer | held | Four of the final runs, with `index_memory = "32K"`. | `3cd160c0` |
 | clone, flatten, rollback, increments, renames and `resize --reconnect` | held | 477 random steps against a model, with power losses and killed commands; 3,102 steps earlier, also in a full cluster. | `3cd160c0` |
 | a paused owner cannot undo a flatten | held | 39 flattens of a shared clone. | `88bdc675` |
@@ -30,7 +30,7 @@ Before that, 24 runs on commits from `88bdc675` to `13619890` recorded 5.4 milli
 | metadata recovery keeps the data | held | Earlier recorded runs; the final ones did not draw it. | `88bdc675` to `d66ce3be` |
 | vhost-user, through power losses | held | 60,479 requests of Linux guests. | `79abc537` |
 | clean stops hide no old image | held | 20 random schedules: 221 reads and 72 listings. | `88bdc675` |
-| a drive that dies in maintenance is re-mirrored | held | In 5 to 8 s, with an expulsion timeout of 5 s. | `88bdc675` to `3cd160c0` |
+| a drive that dies in maintenance is re-mirrored | held | In 5.7 to 8.5 s, with an expulsion timeout of 5 s. | `88bdc675` to `3cd160c0` |
 | `viewer` and `provisioner` | held | 42 commands each; all were allowed or denied as documented. | `88bdc675` |
 | the Cinder driver keeps each volume's data | held after a fix | Random calls with crashes, against a real cluster and mocked Cinder modules. | `79abc537` |
 

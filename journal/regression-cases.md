@@ -19,7 +19,7 @@ On `88bdc675`, 80 passed: H8 and W17 ended early too. None showed lost or wrong 
 | W12, reattach | It needs a rollback that the leader misses, but host memory reveals all eight. | With that memory cleared it passes: no block has old data. |
 | W13 | It expects `disk list` to succeed, but the leader with the old image refuses. | With the refusal accepted it passes: the read waits. |
 | E5, H19 | They write on several TCP connections. By default a new writer supersedes the older connections, which are closed at their next write, without an acknowledgement. | With `nbd_multi_conn = true` both pass. |
-| W17 | On a loaded machine, its write can fail with the [documented `EIO`](../docs/promises.md#exact-limits) of a replaced shared owner. | Unchanged, it passed 7 of 8 runs, as 0.5.0 did. |
+| W17 | On a loaded machine, its write can fail with the [documented `EIO`](../docs/promises.md#exact-limits) of a replaced shared owner. | Unchanged, it passed 9 of 13 runs on `88bdc675`. Side by side, it and 0.5.0 each passed 7 of 8. |
 | H8 | It assumes that a write cannot pass a partition before the gateway is killed. A relay now often carries it. | Of 30 runs, 14 passed, 14 ended because the write was acknowledged, and 2 read that unacknowledged write, which P2 allows. None waited. |
 
 ## Failures
