@@ -11,6 +11,6 @@ its [full copy](../../docs/spares.md), and the disk serves meanwhile. A client m
 **A wrong guess.** The first explanation was that such a write never reaches the spare. In eight reduced scenarios, the spare had it after 5 s. The loss needs damage before that copy.
 
 **Verdict.** It takes an absent server and damage, which two copies [do not promise](../../docs/promises.md#what-the-copies-survive) to survive. But it is no limit of the fault model, because waiting
-would close it: the spare could copy the survivor's writes above the watermark before the segment serves. That was not tried. It would lengthen the stall of such a failover.
+would close it: the spare could copy the survivor's writes above the watermark before the segment serves. That was not tried. It would lengthen the stall of such a failover. [A design](adopted-write.md) lists the options.
 
 **Test.** `AdoptedWriteTest.KnownBugDamageBeforeTheSecondCopyLosesTheBlock`.
