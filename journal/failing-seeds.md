@@ -4,8 +4,8 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 
 | seed | commit | failure | cause | state |
 |---|---|---|---|---|
-| 509006, 511646 | `4e21675e` | no intact copy of a block | Both reach a [lost index leaf](bugs/lost-index-leaf.md) and an overflow of a change log. | open |
-| 710018 | `ea71f2b7` | no intact copy of a block | A leaf is lost while the only peer is away, and the change log overflows. The peer's full copy installs the lost records. | open |
+| 509006, 511646 | `4e21675e` | no intact copy of a block | Both reach a [lost index leaf](bugs/lost-index-leaf.md) and an overflow of a change log. | fixed in `5ef9007f` |
+| 710018 | `ea71f2b7` | no intact copy of a block | A leaf is lost while the only peer is away, and the change log overflows. The peer's full copy installs the lost records. | fixed in `5ef9007f` |
 | 511086 | `4e21675e` | `disk create` is refused | The test was wrong. Clones had filled both 8 MiB drives to 89%, over the limit of 85% for a new disk. | test replaced |
 | 512982 | `26177bb5` | `server drain` is refused | The test was wrong. The leader had drained the only device of one of three servers, because it had damaged many blocks. | test replaced |
 | 512076 | `26177bb5` | a shared disk's write is aborted | It was [sent during `metadata recover`](bugs/recovery-aborts-shared-write.md). | known issue |
@@ -14,12 +14,33 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 518316 | `88bdc675` | re-mirroring never ends | Segments had one or two stripes, and the planner counts the larger of a device's report and its slots' mean sizes. One device was too full by each measure, although a slot fitted. It now tries the reports alone, last. | fixed |
 | 522243 | `bba8056d` | a write gets `ENOSPC` after zeroing | The other disks filled the cluster. The episode missed that, because `disk list` showed 0 used bytes for a disk between a move and the next report. It now keeps the last estimate. | fixed |
 | 522655 | `bba8056d` | re-mirroring never ends | Four segments were twice as large as the mean that spares reserve. Their spare filled its device, and two copies then each waited for the space of the other's surplus replica. | known issue |
-| 522818, 522854, 525104 | `bba8056d` | no intact copy of a block | A lost index leaf beside an absent server. | open |
+| 522818, 522854, 525104 | `bba8056d` | no intact copy of a block | A lost index leaf beside an absent server. | fixed in `5ef9007f` |
 | 525118 | `bba8056d` | a write has one copy | The checker was wrong. The only metadata server died 5 ms after a new server's start, which it counted as registered. [No gateway can know](bugs/isolated-gateway-misses-added-server.md#what-the-gateway-cannot-know) of that server. | checker corrected |
 | 534950 | `13619890` | a disk waits for a witness | The test was wrong. Its operator trusts a server whose only witness is a crashed restore command, but matched a former name of that command's gateway. | test corrected |
 | 536380 | `13619890` | a write of new data takes 6.95 s | It waited for a copy to a device that was 95% full. The copy waited for the 5% that the device had allowed the gateways up to 7.5 s earlier. | known issue, without a test |
 
+The fix for lost leaves changes the schedules, so it is weak evidence that those six seeds now pass. [Its own entry](bugs/lost-index-leaf.md) has replays on the same schedule.
+
+## Totals
+
+Seeds 514,000 to 538,499, in order. The 100,000 seeds of 0.5.0, at `e055b17`, had three failures and no wrong data.
+
+| commit | seeds | failed |
+|---|---|---|
+| `88bdc675` | 4,500 | 3 |
+| `92ef89ea` | 1,500 | 0 |
+| `bba8056d` | 5,500 | 6 |
+| `051fdba6` | 2,500 | 0 |
+| `5b0c04c0` | 2,000 | 0 |
+| `79abc537` | 1,000 | 0 |
+| `1e65b204` | 2,500 | 0 |
+| `13619890` | 4,000 | 2 |
+| `8f6c30d6` | 1,000 | 0 |
+
+The machine was saturated, and the seeds ran at a low priority. The simulator's profile is flat: no function takes over 6%.
+`MIMALLOC_LARGE_OS_PAGES=1` saved 9% of the CPU time in one run of 16 seeds.
+
 ## The replaced tests
 
-Accepting a refusal would have ended these episodes early, and would have hidden a wrong one. Instead, the episode checks the
+For 511086 and 512982, accepting a refusal would have ended these episodes early, and would have hidden a wrong one. Instead, the episode checks the
 reason against `server list`, adds a server, and requires that the command then succeeds. A seed without a refusal keeps its schedule.
