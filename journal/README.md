@@ -22,7 +22,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [One copy only on the last reachable server](sole-copy-rule.md)
 - [Keeping the last intact copy of a block](last-intact-copy.md)
 - [A damaged write that may be unacknowledged](damaged-tails.md)
-- [Design: a second copy of an adopted write (not implemented)](bugs/adopted-write.md)
+- [Design: a second copy of an adopted write (not implemented)](bugs/adopted-write-has-one-copy.md#design-of-a-fix-not-implemented)
 - [Detecting failures](failure-detection.md)
 - [Bypassing a late server early](early-bypass.md)
 - [Stalls when neighbours pause in turn](short-pauses.md)
