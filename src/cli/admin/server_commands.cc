@@ -222,7 +222,7 @@ void AddDrainCommand(CommandLine& command_line, CLI::App& group) {
 void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(
       command_line, group, "remove",
-      "Remove a drained or dead server, and wait until its data has two copies elsewhere");
+      "Remove a drained or dead server, and wait until its data has all copies elsewhere");
   pb::AdminRequest& request = command.GetRequest();
   auto* action = request.mutable_remove_server();
   command.AddName("NODE", "The storage server", action->mutable_name());
