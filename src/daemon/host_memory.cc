@@ -133,6 +133,11 @@ StatusOr<HostMemory> HostMemory::Attach(int id, size_t size) {
   return HostMemory(id, {mapping, mapping.get() + kSegmentNameSize}, size);
 }
 
+bool HostMemory::IsShared() const {
+  shmid_ds attributes{};
+  return id_ >= 0 && (shmctl(id_, IPC_STAT, &attributes) != 0 || attributes.shm_nattch > 1);
+}
+
 HostMemory HostMemory::Open(const std::filesystem::path& config_path, std::string_view layout,
                             size_t size) {
   std::error_code error;

@@ -27,6 +27,8 @@ class HostMemory {
 
   // -1 for private memory.
   int GetId() const { return id_; }
+  // Returns whether another process has the memory attached.
+  bool IsShared() const;
   // Aligned to a page, and valid until the last copy of this object is destroyed.
   MutableByteSpan GetBytes() const { return {data_.get(), size_}; }
 

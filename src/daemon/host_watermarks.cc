@@ -45,7 +45,8 @@ HostWatermarks::Record HostWatermarks::AllocateRecord(uint32_t segment_count) {
   const auto unused = std::ranges::find_if(free_records_, [&](const Record& record) {
     return record->segment_count == segment_count && record.use_count() == 1;
   });
-  if (unused != free_records_.end()) {
+  // So may another process, such as a predecessor that continues if the handover fails.
+  if (unused != free_records_.end() && !memory_.IsShared()) {
     Record record = std::move(*unused);
     free_records_.erase(unused);
     for (StoredWatermark& entry : record->GetEntries()) entry.Store({});
@@ -58,19 +59,23 @@ HostWatermarks::Record HostWatermarks::AllocateRecord(uint32_t segment_count) {
   return record;
 }
 
+void HostWatermarks::FreeRecord(RecordKey key) {
+  Record record = std::move(records_.extract(key).mapped());
+  record->instance = 0;
+  free_records_.push_back(std::move(record));
+}
+
 std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   ScanRecords();
-  const auto records = records_;
-  lock.unlock();
   std::vector<pb::EarlierWatermarks> reports;
-  for (const auto& [key, record] : records) {
+  for (const auto& [key, record] : std::map(records_)) {
     pb::EarlierWatermarks report;
     report.set_instance(key.first);
     EncodeWatermarks(key.second, record->GetEntries(), /*is_final=*/true,
                      *report.mutable_watermarks());
     if (report.watermarks().empty()) {
-      RemoveArray(key.first, key.second);
+      FreeRecord(key);
     } else {
       reports.push_back(std::move(report));
     }
@@ -111,28 +116,25 @@ StatusOr<WatermarkArray> HostWatermarks::CreateArray(uint64_t instance, DiskId d
                                                      uint32_t segment_count) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (!records_.contains({instance, disk})) {
+  const RecordKey key = {instance, disk};
+  // A metadata recovery has given the identifier to another disk.
+  if (records_.contains(key) && records_.at(key)->segment_count != segment_count) FreeRecord(key);
+  if (!records_.contains(key)) {
     const Record record = AllocateRecord(segment_count);
     if (record == nullptr) return absl::ResourceExhaustedError("the host memory is full");
     record->disk = disk;
     record->instance = instance;
-    records_[{instance, disk}] = record;
+    records_[key] = record;
   }
-  const Record& record = records_.at({instance, disk});
-  if (record->segment_count != segment_count) {
-    record->instance = 0;
-    return absl::FailedPreconditionError("the disk's slot count has changed");
-  }
+  const Record& record = records_.at(key);
   return WatermarkArray(record, record->GetEntries().data());
 }
 
 void HostWatermarks::RemoveArray(uint64_t instance, DiskId disk) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (auto entry = records_.extract({instance, disk})) {
-    entry.mapped()->instance = 0;
-    free_records_.push_back(std::move(entry.mapped()));
-  }
+  const auto entry = records_.find({instance, disk});
+  if (entry != records_.end() && entry->second.use_count() == 1) FreeRecord(entry->first);
 }
 
 }  // namespace petal

@@ -36,20 +36,23 @@ class HostWatermarks final : public WatermarkStore {
 
  private:
   struct Header;
+  // Each array shares the ownership of its record.
   using Record = std::shared_ptr<Header>;
+  // An instance and a disk.
+  using RecordKey = std::pair<uint64_t, DiskId>;
 
   // These need mutex_.
   void ScanRecords();
   Record GetRecord(size_t offset) const;
   // Returns null if the memory is full.
   Record AllocateRecord(uint32_t segment_count);
+  void FreeRecord(RecordKey key);
 
   const HostMemory memory_;
   std::mutex mutex_;
   // The end of the last record.
   size_t end_offset_ = 0;
-  // By instance and disk.
-  std::map<std::pair<uint64_t, DiskId>, Record> records_;
+  std::map<RecordKey, Record> records_;
   std::vector<Record> free_records_;
 };
 
