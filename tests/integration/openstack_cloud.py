@@ -48,6 +48,7 @@ backend_stats_polling_interval = 3
 periodic_interval = 1
 service_down_time = 600
 quota_volumes = -1
+allow_compression_on_image_upload = true
 cinder_internal_tenant_project_id = {project}
 cinder_internal_tenant_user_id = {project}
 [petal]
@@ -64,6 +65,8 @@ config_file = {programs}/paste.ini
 flavor =
 [glance_store]
 filesystem_store_datadir = {directory}/images
+[image_format]
+container_formats = bare,compressed
 """
 
 
@@ -168,15 +171,19 @@ class Cloud(contextlib.ExitStack):
     def read_log(self, program_name: str = "run_cinder") -> str:
         return (self.directory / f"{program_name}.log").read_text(errors="replace")
 
-    def create_image(self, path: Path, disk_format: str) -> Any:
+    def create_image(self, path: Path, disk_format: str, container_format: str = "bare") -> Any:
         """Returns its ID."""
         wait_until(lambda: "wsgi starting up" in self.read_log("run_glance"), "Glance listens")
         url = f"http://127.0.0.1:{self.glance_port}/v2/images"
-        properties = {"disk_format": disk_format, "container_format": "bare"}
+        properties = {"disk_format": disk_format, "container_format": container_format}
         image_id = Session().post(url, json=properties).json()["id"]
         Session().put(f"{url}/{image_id}/file", data=path.read_bytes(),
                       headers={"Content-Type": "application/octet-stream"})
         return image_id
+
+    def download_image(self, image_id: str, path: Path) -> None:
+        url = f"http://127.0.0.1:{self.glance_port}/v2/images/{image_id}/file"
+        path.write_bytes(Session().get(url).content)
 
     def create_volume(self, size: int = 1, **options: object) -> Any:
         return wait_for_status(self.cinder.volumes.create(size, **options))

@@ -15,6 +15,7 @@ from oslo_log import log
 
 from petal_openstack.command import PetalCommand, PetalError
 from petal_openstack.disks import Disks, list_visible_snapshots
+from petal_openstack.images import download_raw_file, upload_raw_file
 from petal_openstack.settings import DiskSettings, load_settings
 
 LOG = log.getLogger(__name__)
@@ -205,9 +206,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         settings = load_new_volume_settings(volume)
         staged_name = self._delete_staged_image(volume)
         with image_utils.temporary_file() as path:
-            image_utils.fetch_to_raw(context, image_service, image_id, path,
-                                     self.configuration.volume_dd_blocksize, size=volume.size,
-                                     run_as_root=False)
+            download_raw_file(context, image_service, image_id, path, volume.size)
             os.truncate(path, volume.size * GIB)
             self._petal.run("disk", "import", path, staged_name, "--raw",
                             *settings.list_copy_options(), ignored_codes=["already_exists"])
@@ -225,8 +224,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
                              image_meta: Any) -> None:
         with image_utils.temporary_file() as path:
             self._petal.run("disk", "export", volume.name, path, "--overwrite")
-            volume_utils.upload_volume(context, image_service, image_meta, path, volume,
-                                       run_as_root=False)
+            upload_raw_file(context, image_service, image_meta, path, volume)
 
     def validate_connector(self, connector: Any) -> None:
         if not connector.get("host"):
