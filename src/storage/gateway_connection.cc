@@ -387,7 +387,7 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
     operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
   };
   if (request.tag.operation == IoOperation::kPrepareFill) {
-    return PrepareFill(store.GetBlocks(), replica.GetId(), blocks, std::move(on_done));
+    return PrepareFill(replica, blocks, std::move(on_done));
   }
   store.GetBlocks().Read(replica.GetId(), request.layer, blocks, std::move(on_done));
 }

@@ -148,7 +148,12 @@ Task<Status> Flattener::FillBlocks(SegmentBlocks part) {
     request.on_done = filled.GetSetter();
     request.fill = fill;
     pipeline_.Submit(request);
-    PETAL_CO_RETURN_IF_ERROR(co_await filled);
+    const Status status = co_await filled;
+    if (absl::IsUnavailable(status)) {
+      co_await Sleep(loop_, kRestartDelay);
+      continue;
+    }
+    PETAL_CO_RETURN_IF_ERROR(status);
     part.blocks.begin = fill->end_block;
   }
   co_return absl::OkStatus();

@@ -30,8 +30,8 @@ struct SegmentBlocks {
 
 // The parent's data that a flatten copies into one stripe.
 struct Fill {
-  // Sets the last two fields from the reply to a kPrepareFill.
-  Status BuildPayload(ByteSpan reply);
+  // Sets the last two fields from the reply to a kPrepareFill. See MaySkipFill.
+  Status BuildPayload(ByteSpan reply, bool may_skip);
 
   SegmentBlocks part;
   // It is issued only in this ownership period. Another owner may have unlinked the parent and

@@ -217,12 +217,7 @@ void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& 
       tombstones.push_back({block, layer, RecordKind::kZero});
     }
   }
-  const auto get_key = [](const BlockRecord& record) {
-    return std::pair(record.block, record.layer);
-  };
-  std::vector<BlockRecord> combined;
-  std::ranges::set_union(records, tombstones, std::back_inserter(combined), {}, get_key, get_key);
-  records = std::move(combined);
+  records = UniteRecords(records, tombstones);
 }
 
 Status Repairer::CheckPosition(const InstallBatch& batch, Version position) const {

@@ -6,6 +6,7 @@
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
+#include "storage/replica/clone_records.h"
 
 namespace petal {
 namespace {
@@ -23,8 +24,12 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
   const auto apply = [&] {
     BlockStore& store = replica.GetStore().GetBlocks();
     if (write.is_zero()) return store.Zero(replica.GetId(), stamp, blocks);
-    if (is_fill || content.data.size() != blocks.GetCount() * kBlockSize) {
-      MarkCovered(is_fill ? "repair.replay_fill" : "repair.replay_whiteout");
+    if (is_fill) {
+      MarkCovered("repair.replay_fill");
+      return StoreFill(store, replica.GetId(), stamp, blocks, content);
+    }
+    if (content.data.size() != blocks.GetCount() * kBlockSize) {
+      MarkCovered("repair.replay_whiteout");
       return store.WriteRecords(replica.GetId(), stamp, blocks, content);
     }
     return store.Write(replica.GetId(), stamp, blocks.begin, AsBytes(content.data));

@@ -7,8 +7,10 @@
 #include "protocol/block_masks.h"
 #include "protocol/channel.h"
 #include "protocol/conversions.h"
+#include "protocol/fill_rules.h"
 #include "storage/repair/lost_records.h"
 #include "storage/repair/record_transfer.h"
+#include "storage/replica/replica.h"
 
 namespace petal {
 namespace {
@@ -33,8 +35,9 @@ RecordSet MakeWhiteouts(BlockRange blocks, Layer layer) {
   return whiteouts;
 }
 
-void PrepareFill(BlockStore& store, SegmentId segment, BlockRange blocks,
-                 BlockStore::ReadCallback on_done) {
+void PrepareFill(const Replica& replica, BlockRange blocks, BlockStore::ReadCallback on_done) {
+  BlockStore& store = replica.GetStore().GetBlocks();
+  const SegmentId segment = replica.GetId();
   // An outdated LayerSet has a lower oldest layer, so it can only add blocks to the mask.
   const LayerSet& layers = store.GetLayers(segment);
   const Layer oldest_layer = layers.snapshots.empty() ? layers.head : layers.snapshots.front();
@@ -44,8 +47,9 @@ void PrepareFill(BlockStore& store, SegmentId segment, BlockRange blocks,
   for (const BlockRange lost : ListLostBlocks(store.ListRecords(segment, blocks)))
     absent_mask |= MakeBlockMask(lost, blocks.begin);
   FillHeader header{{blocks.end, blocks.end}};
-  if (absent_mask != 0) {
-    header.blocks = GetEnclosingRange(absent_mask, blocks.begin);
+  const bool may_skip = MaySkipFill(replica.GetView().config);
+  if (absent_mask != 0 || !may_skip) {
+    header.blocks = may_skip ? GetEnclosingRange(absent_mask, blocks.begin) : blocks;
     header.blocks.end =
         store.FindRangeEnd(segment, header.blocks, Tombstones::kHidingData, kMaxFillRecordCount)
             .end;
@@ -110,6 +114,18 @@ StatusOr<RecordSet> DecodeFill(SegmentId segment, BlockRange blocks, ByteSpan pa
   }
   if (record != own.records.end()) return malformed;
   return content;
+}
+
+Status StoreFill(BlockStore& store, SegmentId segment, const WriteStamp& stamp, BlockRange blocks,
+                 RecordSet content) {
+  if (!store.GetProgress(segment).IsComplete()) {
+    // A merge from this replica replaces each block only from its lowest record up.
+    std::vector<BlockRecord> tombstones;
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block)
+      tombstones.push_back({block, kBaseLayer, RecordKind::kZero});
+    content.records = UniteRecords(content.records, tombstones);
+  }
+  return store.WriteRecords(segment, stamp, blocks, content);
 }
 
 }  // namespace petal

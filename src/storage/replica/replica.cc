@@ -58,6 +58,12 @@ bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
   return blocks.GetLayers(id).head <= 1 && blocks.FindRecordBounds(id).highest_layer <= 1;
 }
 
+// Returns whether the answer to the read depends on records that request.layer does not see.
+bool ReadsLowerLayers(const IoRequest& request) {
+  return request.tag.operation == IoOperation::kPrepareFill ||
+         (request.flags & IoRequest::kChangesFlag) != 0;
+}
+
 Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp& stamp,
                   ByteSpan data) {
   const SegmentId id = request.tag.segment;
@@ -68,8 +74,8 @@ Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp&
     case IoOperation::kWhiteout:
       return store.WriteRecords(id, stamp, blocks, MakeWhiteouts(blocks, stamp.layer));
     case IoOperation::kFill: {
-      PETAL_ASSIGN_OR_RETURN(const RecordSet content, DecodeFill(id, blocks, data));
-      return store.WriteRecords(id, stamp, blocks, content);
+      PETAL_ASSIGN_OR_RETURN(RecordSet content, DecodeFill(id, blocks, data));
+      return StoreFill(store, id, stamp, blocks, std::move(content));
     }
     default:
       return store.Write(id, stamp, blocks.begin, data);
@@ -270,7 +276,9 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
       MarkFaulty();
       return IoResult::kRetry;
     }
-    if (is_read && merge_ != nullptr && !merge_->AdmitRead(request.blocks, request.layer)) {
+    if (is_read && merge_ != nullptr &&
+        (!merge_->AdmitRead(request.blocks, request.layer) ||
+         (ReadsLowerLayers(request) && merge_->HasAbandonedBlocks(request.blocks)))) {
       return IoResult::kRetry;
     }
   } else if (is_read) {

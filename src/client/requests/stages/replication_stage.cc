@@ -19,10 +19,10 @@ BlockRange GetStripeBlocks(uint64_t stripe, BlockRange blocks) {
 }
 
 // Calls function(blocks, operation) for the parts into which `request` splits a zeroing of
-// `blocks`.
+// `blocks`. `parent_end` is the end of those that lie within a clone's parent.
 template <typename Function>
 void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange blocks,
-                          Function function) {
+                          uint64_t parent_end, Function function) {
   const auto emit_up_to = [&](uint64_t end, IoOperation operation) {
     end = std::min(end, blocks.end);
     if (end > blocks.begin) function(BlockRange{std::exchange(blocks.begin, end), end}, operation);
@@ -33,6 +33,11 @@ void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange b
       emit_up_to(whiteouts.begin, IoOperation::kZero);
       emit_up_to(whiteouts.end, IoOperation::kWhiteout);
     }
+  }
+  // Only a trim has asked where the parent has holes. A write must not wait for the parent.
+  while (request.kind != Request::Kind::kZero && blocks.begin < parent_end) {
+    MarkCovered("client.whiteout_of_repeated_zeros");
+    emit_up_to(std::min(parent_end, blocks.begin + kMaxWhiteoutBlocks), IoOperation::kWhiteout);
   }
   emit_up_to(blocks.end, IoOperation::kZero);
 }
@@ -110,8 +115,9 @@ void ReplicationStage::IssueBlocks(Request& request, BlockRange blocks, ByteSpan
       segments_[segment].Write(
           {range, request.layer, part_data, BeginWritePart(request), &request, operation});
     };
-    part_data.empty() ? ForEachZeroOperation(request, segment, part, send)
-                      : send(part, IoOperation::kWrite);
+    if (!part_data.empty()) return send(part, IoOperation::kWrite);
+    ForEachZeroOperation(request, segment, part, clone_reader_.ClipToParent(segment, part).end,
+                         send);
   };
   const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
     if (request.missing_parts.empty()) return write(segment, part, part_data);
