@@ -397,8 +397,10 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
 Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
   const pb::AdminRequest::DetachDisk& detach = request.detach_disk();
   PETAL_CO_RETURN_IF_ERROR(CheckRemainingAttachment(context_.state, detach));
-  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
-  if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
+  const Status status = co_await Commit(request);
+  if (GetDiskName(detach.name()) != detach.name()) co_return status;
+  // An earlier command may have removed the attachment and timed out, so NotFound waits too.
+  if (!absl::IsNotFound(status)) PETAL_CO_RETURN_IF_ERROR(status);
   const auto check = [&](const DiskState& disk) {
     if (disk.record.owner() != detach.gateway() || !disk.record.release_requested()) {
       if (disk.IsFenced() || reporter_.IsAvailable(disk)) return CheckFenced(disk);
@@ -410,7 +412,8 @@ Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
     return absl::UnavailableError(
         fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
   };
-  co_return co_await WaitForDisk(detach.name(), check);
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(detach.name(), check));
+  co_return status;
 }
 
 Task<Status> AdminService::DetachIfUnused(const pb::AdminRequest& conditional_request) {
@@ -419,9 +422,8 @@ Task<Status> AdminService::DetachIfUnused(const pb::AdminRequest& conditional_re
   pb::AdminRequest request = conditional_request;
   *request.mutable_detach_disk() = detach;
   PETAL_CO_RETURN_IF_ERROR(RequireFeatureLevel(state, kFeatureLevelV06, "--if-unused"));
-  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
-                            PrepareAdminCommand(state, MakeAdminCommand(request).admin()));
-  if (!mutation) co_return co_await Detach(request);
+  const StatusOr<Mutation> mutation = PrepareAdminCommand(state, MakeAdminCommand(request).admin());
+  if (!mutation.ok() || !*mutation) co_return co_await Detach(request);
   const DiskId disk = state.FindDisk(GetDiskName(detach.name()))->record.id();
   co_return co_await RunWithoutClients(context_, gateways_, disk, detach, Detach(request));
 }

@@ -1,0 +1,31 @@
+// `disk detach` reports success or NotFound only once the gateway cannot write.
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+class RepeatedDetachTest : public MirrorScenario {
+ protected:
+  RepeatedDetachTest() : MirrorScenario({}) {}
+
+  Status Detach(const std::string& action) {
+    return GetStatus(cluster_.CallAdmin(action, "name: 'disk' gateway: 'gateway-0'", 20s));
+  }
+};
+
+TEST_F(RepeatedDetachTest, WaitsUntilTheGatewayIsFenced) {
+  cluster_.SplitNetwork({&GetGateway(0), left_, right_});
+  ASSERT_TRUE(absl::IsDeadlineExceeded(Detach("detach_disk")));
+  ASSERT_OK(WriteDisk());
+  EXPECT_TRUE(absl::IsDeadlineExceeded(Detach("detach_disk")));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(Detach("detach_unused_disk")));
+
+  network_.Heal();
+  EXPECT_TRUE(absl::IsNotFound(Detach("detach_disk")));
+  EXPECT_FALSE(WriteDisk().ok());
+  EXPECT_TRUE(absl::IsNotFound(Detach("detach_unused_disk")));
+}
+
+}  // namespace
+}  // namespace petal
