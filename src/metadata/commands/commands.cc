@@ -16,6 +16,7 @@
 #include "metadata/commands/restore_commands.h"
 #include "metadata/commands/snapshot_group_commands.h"
 #include "protocol/conversions.h"
+#include "protocol/required_feature.h"
 
 namespace petal {
 namespace {
@@ -264,10 +265,7 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
 }
 
 Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature) {
-  if (state.feature_level >= level) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} needs feature level {}, but the cluster has level {}; finish upgrading every node",
-      feature, level, state.feature_level));
+  return CheckFeatureLevel({level, feature}, state.feature_level);
 }
 
 Status ValidateName(const char* kind, const std::string& name) {

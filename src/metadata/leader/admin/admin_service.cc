@@ -20,6 +20,7 @@
 #include "metadata/recovery/backup.h"
 #include "protocol/error_codes.h"
 #include "protocol/new_snapshots.h"
+#include "protocol/required_feature.h"
 
 namespace petal {
 namespace {
@@ -138,6 +139,8 @@ Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
 Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  PETAL_CO_RETURN_IF_ERROR(
+      CheckFeatureLevel(GetRequiredFeature(request), context_.state.feature_level));
   if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
   Status status = AnswerQuery(request, *response.mutable_admin());
