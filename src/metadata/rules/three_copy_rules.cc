@@ -35,6 +35,7 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
   const size_t server_count = CountServers(facts, config, &ReplicaEntry::IsInWriteSet);
   if (server_count >= config.copy_count) return false;
   if (server_count < kMinCopyCount && config.has_owner) return true;
+  if (facts.homes.size() < config.copy_count) return true;
   return std::ranges::any_of(facts.homes, [&](StoreId home) {
     const StoreFacts& store = facts.GetStore(home);
     // The planner replaces a home that is down, but not one that only this segment cannot use.

@@ -49,8 +49,9 @@ Task<bool> PingServer(const ServerSession* session, Duration timeout) {
 }  // namespace
 
 Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
-  const Epoch proposal =
-      co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
+  Future<Epoch> proposed =
+      context_.log.CommitSegmentChange(id, {.segment = *context_.state.FindSegment(id)}, nullptr);
+  const Epoch proposal = co_await proposed;
   std::optional<SegmentFacts> facts = rules_.GetFacts(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal)
     co_return ChangeOutcome::kFailed;
@@ -60,7 +61,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
     rules_.UpdateSpareSpace(id, attempt.facts, *config);
-    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, segment, &*config);
+    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, attempt.facts, &*config);
     co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
   RecordWatermark(attempt);
@@ -78,7 +79,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
       });
   if (may_serve && !attempt.facts.ChangesGeneration()) {
     MarkCovered("metadata.proposal_superseded");
-    co_await context_.log.CommitSegmentChange(id, segment, &segment.config);
+    co_await context_.log.CommitSegmentChange(id, attempt.facts, &segment.config);
   }
   co_return attempt.lacks_witness ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed;
 }
