@@ -54,8 +54,11 @@ class PetalCommand:
                 "--credential", self.credential_path, "--timeout", self.timeout_seconds,
                 "--request-id", request_id, *arguments)
         except processutils.ProcessExecutionError as error:
-            raise PetalError(error.stderr.strip().rpartition("\n")[2] or str(error),
-                             parse_error_code(error.stdout)) from None
+            message = error.stderr.strip().rpartition("\n")[2] or str(error)
+            # A missing file gives `not_found` too, which says nothing about a disk or attachment.
+            if self.config_path in message or self.credential_path in message:
+                raise PetalError(message) from None
+            raise PetalError(message, parse_error_code(error.stdout)) from None
         return json.loads(output)
 
 
