@@ -19,6 +19,7 @@ a wrong answer where there was `EIO`. Dropping the head layer, or writing a reco
 even the loss exactly, but needs a new operation in replication, spares and merges.
 
 **Cost.** A restore reads as much of the disk as it writes, within the disk's limits, and keeps the new data of lost blocks in
-memory.
+memory. It also waits for a block
+of the disk whose only intact copy is offline.
 
 **Tests.** The first four tests of `test_restore_failures.py`.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_checked
 
 DATA = random.Random(1).randbytes(MIB)
@@ -81,6 +82,15 @@ def test_unknown_format_with_a_partial_sector_is_refused(cluster, raw_path):
     assert "no multiple of 512" in cluster.get_error("disk", "import", raw_path, "vm")
     cluster.run("disk", "import", raw_path, "vm", "--raw")
     assert read_disk(cluster, "vm") == IMAGE[:-100] + bytes(100)
+
+
+@mark_known_bug("whole sectors of a raw image without a partition table are a valid image")
+def test_raw_image_that_is_truncated_at_a_sector_is_refused(cluster, raw_path):
+    raw_path.write_bytes(IMAGE[:-512])
+    assert "--expected-size" in cluster.get_error("disk", "import", raw_path, "vm",
+                                                  "--expected-size", len(IMAGE))
+    result = run_with_pipes(cluster, "disk", "import", raw_path, "vm")
+    check_promise(result.returncode != 0, "the truncated image is refused")
 
 
 def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_path):

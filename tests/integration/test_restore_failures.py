@@ -9,7 +9,6 @@ import pytest
 from disk_content import attach_temporarily, hash_content, hash_disk, open_disk
 from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, wait_until
 from nbd_io import BLOCK_SIZE, PATTERN_LENGTH, has_pattern, write_pattern
-from test_problems import wait_for_problem
 from test_rollback import (create_overwritten_disk, fill_every_device, remove_limit,
                            start_slow_restore)
 from test_scrub import damage_blocks
@@ -36,6 +35,11 @@ def check_content_beside_lost_block(cluster, content):
             handle.pread(BLOCK_SIZE, LOST_OFFSET)
         actual = handle.pread(LOST_OFFSET, 0) + handle.pread(len(content) - LOST_END, LOST_END)
     assert hash_content(actual) == hash_content(content[:LOST_OFFSET] + content[LOST_END:])
+
+
+def list_unfinished_restores(cluster):
+    return [problem["disk"] for problem in cluster.run_json("status")["problem_details"]
+            if problem["kind"] == "restore_unfinished"]
 
 
 def test_rollback_replaces_a_lost_block(cluster):
@@ -84,7 +88,7 @@ def test_block_that_is_lost_after_its_overwrite_does_not_lock_the_disk(cluster, 
                "the first chunk is written")
     process.kill()
     process.wait()
-    assert wait_for_problem(cluster, "restore_unfinished")["disk"] == "vm"
+    wait_until(lambda: list_unfinished_restores(cluster) == ["vm"], "the status has the problem")
     remove_limit(cluster, "vm")
     lose_block(cluster, OLD_CONTENT, LOST_OFFSET)
     undo = "vm@" + cluster.run_json("disk", "show", "vm")["undo_snapshot"]
@@ -100,9 +104,7 @@ def test_block_that_is_lost_after_its_overwrite_does_not_lock_the_disk(cluster, 
             OLD_CONTENT[:LOST_OFFSET] + bytes(BLOCK_SIZE) + OLD_CONTENT[LOST_END:])
         # The disk no longer has the digest of the increment's base.
         assert "is unchanged" in cluster.get_error("--timeout", 120, *command)
-    wait_until(lambda: all(problem["kind"] != "restore_unfinished"
-                           for problem in cluster.run_json("status")["problem_details"]),
-               "the problem has ended")
+    wait_until(lambda: not list_unfinished_restores(cluster), "the problem has ended")
 
 
 def test_growing_import_into_a_clone_is_undone_in_a_full_cluster(cluster, tmp_path):

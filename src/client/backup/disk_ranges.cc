@@ -168,8 +168,9 @@ Task<StatusOr<RangeReader::Chunk>> RangeReader::ReadIntactBlocks(DiskRange range
 }
 
 Task<StatusOr<RangeReader::Chunk>> RangeReader::ReadChunk() {
+  // An undo would wait behind every request that the disk's limits hold back.
   while (next_range_ != ranges_.end() && reads_.size() < kMaxQueuedRequestCount &&
-         pending_bytes_ < kMaxQueuedBytes) {
+         pending_bytes_ < kMaxQueuedBytes && (reads_.empty() || !disk_.IsThrottled())) {
     StartRead();
   }
   StatusOr<Chunk> chunk = co_await session_.WaitForResult(std::move(reads_.front().second));
@@ -195,7 +196,8 @@ Task<StatusOr<DiskRanges>> FindLostRanges(BackupSession& session, Disk& disk,
 }
 
 Task<Status> RangeWriter::WaitForQueue(uint64_t max_request_count) {
-  while (queue_->request_count > max_request_count || queue_->byte_count > kMaxQueuedBytes) {
+  while (queue_->request_count > max_request_count || queue_->byte_count > kMaxQueuedBytes ||
+         (queue_->request_count > 0 && disk_.IsThrottled())) {
     Future<Status> completion(session_.GetLoop());
     queue_->on_completion = completion.GetSetter();
     PETAL_CO_RETURN_IF_ERROR(co_await session_.WaitForResult(std::move(completion)));

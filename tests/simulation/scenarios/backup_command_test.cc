@@ -39,6 +39,20 @@ TEST_F(BackupCommandTest, SignalUndoesARollbackWhoseLimitExceedsTheTimeout) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(BackupCommandTest, SignalEndsARateLimitedRollbackWithoutABacklog) {
+  ASSERT_OK(RunSnapshotCommand("create_snapshot", "old"));
+  for (uint64_t offset = 0; offset < kDiskSize; offset += 2 * kBlockSize)
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset}));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 1"));
+  command_.StartRollback("disk", "old");
+  simulation_.RunFor(20s);
+  command_.Interrupt();
+  simulation_.RunFor(20s);
+  ASSERT_TRUE(command_.IsFinished());
+  EXPECT_THAT(GetMessage(command_.WaitForResult()), ::testing::HasSubstr("is unchanged"));
+}
+
 TEST_F(BackupCommandTest, RotationOfOlderSnapshotsAtAnyTimeDoesNotChangeADigest) {
   int rotation_count = 0;
   for (Duration delay{};; delay += 200us) {
