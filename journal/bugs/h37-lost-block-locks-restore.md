@@ -22,4 +22,5 @@ even the loss exactly, but needs a new operation in replication, spares and merg
 memory. It also waits for a block
 of the disk whose only intact copy is offline.
 
-**Tests.** The first four tests of `test_restore_failures.py`.
+**Tests.** The first four tests of `test_restore_failures.py`, and
+`test_import_that_is_killed_in_its_trims_is_repeated_in_a_full_cluster`.

@@ -8,6 +8,7 @@ import pytest
 
 from disk_content import attach_temporarily, hash_content, hash_disk, open_disk
 from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, wait_until
+from metrics import sum_metric
 from nbd_io import BLOCK_SIZE, PATTERN_LENGTH, has_pattern, write_pattern
 from test_rollback import (create_overwritten_disk, fill_every_device, remove_limit,
                            start_slow_restore)
@@ -143,3 +144,29 @@ def test_export_ends_when_its_credential_is_revoked(cluster, tmp_path, options):
     finally:
         process.kill()
     assert process.returncode == 1 and not (tmp_path / "export").exists()
+
+
+def test_import_that_is_killed_in_its_trims_is_repeated_in_a_full_cluster(cluster, tmp_path):
+    def count_writes():
+        return sum_metric(cluster, "storage-0", "petal_storage_requests_total", operation="write")
+
+    create_overwritten_disk(cluster)
+    cluster.run("snapshot", "create", "vm@base")
+    with open_disk(cluster, "vm") as handle:
+        for offset in range(0, PATTERN_LENGTH, 8 * BLOCK_SIZE):
+            handle.trim(4 * BLOCK_SIZE, offset)
+    cluster.run("snapshot", "create", "vm@new")
+    cluster.run("disk", "export", "vm@new", tmp_path / "increment", "--since", "base")
+    cluster.run("snapshot", "rollback", "vm@base")
+    cluster.run("disk", "limit", "vm", "--iops", 5)
+    command = ["disk", "import", tmp_path / "increment", "vm", "--incremental"]
+    initial_count = count_writes()
+    with subprocess.Popen([PETAL_BINARY, "--config", cluster.config_path, "--timeout", "120",
+                           *command]) as process:
+        wait_until(lambda: count_writes() > initial_count + 10, "the import has sent trims")
+        process.kill()
+    cluster.run("disk", "limit", "vm", "--clear")
+    fill_every_device(cluster)
+    assert cluster.run_json("disk", "show", "vm")["undo_snapshot"]
+    cluster.run(*command)
+    assert hash_disk(cluster, "vm") == hash_disk(cluster, "vm@new")
