@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/parse.h"
@@ -145,12 +146,15 @@ Status RunIncrementalImport(const GlobalOptions& global, const std::string& path
                             const std::string& name) {
   PETAL_RETURN_IF_ERROR(FetchDisk(global, name).status());
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenSeekableInput(path));
+  struct stat attributes {};
+  if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
+  const bool allows_padding = S_ISBLK(attributes.st_mode);
   BackupRunner runner(global, "import", "Importing " + name);
   const IncrementSource source = [&](uint64_t offset, uint64_t length) {
     return ReadFileRange(runner, file, path, offset, length);
   };
   PETAL_ASSIGN_OR_RETURN(const RestoreResult result,
-                         runner.RunFunction(name, ImportIncrement, source));
+                         runner.RunFunction(name, ImportIncrement, source, allows_padding));
   PrintRestoreResult(global, name, "Applied the increment to " + name, result);
   return absl::OkStatus();
 }

@@ -275,12 +275,12 @@ class Rollback final : public Restore {
 
 class IncrementImport final : public Restore {
  public:
-  IncrementImport(BackupSession& session, IncrementSource source)
-      : Restore(session), source_(std::move(source)) {}
+  IncrementImport(BackupSession& session, IncrementSource source, bool allows_padding)
+      : Restore(session), source_(std::move(source)), allows_padding_(allows_padding) {}
 
   // Reads the whole file, and returns the size of the disk after it.
   Task<StatusOr<uint64_t>> VerifyIncrement() {
-    IncrementReader reader(source_);
+    IncrementReader reader(source_, allows_padding_);
     PETAL_CO_ASSIGN_OR_RETURN(header_, co_await reader.ReadHeader());
     while (true) {
       PETAL_CO_ASSIGN_OR_RETURN(const RangeReader::Chunk chunk, co_await reader.ReadChunk());
@@ -320,7 +320,7 @@ class IncrementImport final : public Restore {
     PETAL_CO_RETURN_IF_ERROR(co_await UndoWrites(/*excluded=*/ranges_));
     PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
     PETAL_CO_RETURN_IF_ERROR(co_await FindIrreversibleRanges(ranges_));
-    IncrementReader reader(source_);
+    IncrementReader reader(source_, allows_padding_);
     PETAL_CO_ASSIGN_OR_RETURN(const IncrementHeader header, co_await reader.ReadHeader());
     while (header == header_) {
       PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
@@ -336,6 +336,7 @@ class IncrementImport final : public Restore {
   }
 
   const IncrementSource source_;
+  const bool allows_padding_;
   IncrementHeader header_;
   DiskRanges ranges_;
   RestoreResult result_;
@@ -351,8 +352,9 @@ Task<StatusOr<RestoreResult>> RollBackDisk(BackupSession& session, std::string s
   co_return co_await rollback.Run(/*min_size=*/0);
 }
 
-Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source) {
-  IncrementImport restore(session, std::move(source));
+Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source,
+                                              bool allows_padding) {
+  IncrementImport restore(session, std::move(source), allows_padding);
   PETAL_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await restore.VerifyIncrement());
   co_return co_await restore.Run(size);
 }

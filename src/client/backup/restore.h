@@ -26,6 +26,8 @@ Task<StatusOr<RestoreResult>> RollBackDisk(BackupSession& session, std::string s
                                            bool accepts_data_loss = false);
 
 // Fails with FailedPrecondition unless the disk has the content and size of the increment's base.
-Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source);
+// See IncrementReader for `allows_padding`.
+Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source,
+                                              bool allows_padding = false);
 
 }  // namespace petal
