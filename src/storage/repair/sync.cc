@@ -6,6 +6,7 @@
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
 #include "protocol/copy_count.h"
+#include "storage/repair/gap_closing.h"
 #include "storage/repair/merged_runs.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
@@ -13,7 +14,6 @@
 namespace petal {
 namespace {
 
-constexpr Duration kDamagePollInterval = 10ms;
 // Outlasts a pause or a false alarm, after which the leader drops the substitute again.
 constexpr Duration kSubstituteCopyDelay = 1s;
 
@@ -186,10 +186,7 @@ Task<Status> DeltaCopier::CloseGap() {
   PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
   FullCopier full_copier(replica_, source_, urgency_);
   PETAL_CO_RETURN_IF_ERROR(co_await full_copier.CopyRemainder());
-  // A seal may make a complete replica current, and drop the one with the last intact copy.
-  while (replica_.HasUnreportedDamage()) co_await Sleep(context_.node.loop, kDamagePollInterval);
-  UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
-  co_return absl::OkStatus();
+  co_return co_await CloseReplicaGap(replica_);
 }
 
 // Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.

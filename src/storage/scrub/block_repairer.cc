@@ -53,16 +53,6 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
-// An abandoned write may have replaced the last intact copy, on this store or on a replica that has
-// not synced since.
-Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
-                                       std::vector<BlockRecord>& damaged) {
-  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
-  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
-  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
-  co_return co_await RestoreBatch(store, segment, records, damaged);
-}
-
 Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& source,
                                     SegmentId segment, std::vector<BlockRecord>& damaged) {
   pb::Request request;
@@ -79,6 +69,14 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
 }
 
 }  // namespace
+
+Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
+  co_return co_await RestoreBatch(store, segment, records, damaged);
+}
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        UnprovenContent unproven_content,
@@ -268,6 +266,18 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   blocks.ReadRecords(replica.GetId(), ranges, Tombstones::kHidingData, read.GetSetter());
   PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
   co_return ListDamagedRecords(result);
+}
+
+Task<Status> VisitDamagedRecords(const Replica& replica, RangeSet blocks, DamageVisitor visit) {
+  while (!blocks.IsEmpty()) {
+    std::vector<BlockRange> ranges =
+        blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
+    PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                              co_await FindDamagedRecords(replica, ranges));
+    PETAL_CO_RETURN_IF_ERROR(co_await visit(damaged));
+    for (const BlockRange range : ranges) blocks.Remove(range);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<> BlockRepairer::VerifySuspectBlocks() {
