@@ -4,11 +4,18 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "base/bytes.h"
 #include "runtime/files.h"
 
 namespace petal {
+namespace {
+
+// A killed process detaches the memory only after it has released its locks.
+constexpr Duration kDetachTimeout = 1s;
+
+}  // namespace
 
 // The memory holds a sequence of records, each a header and its entries. The order of the stores
 // keeps it valid wherever the process is killed.
@@ -65,6 +72,27 @@ void HostWatermarks::FreeRecord(RecordKey key) {
   free_records_.push_back(std::move(record));
 }
 
+Status HostWatermarks::CheckInstancesHaveEnded(const std::vector<uint64_t>& exited_instances) {
+  const auto has_exited = [&](const auto& entry) {
+    return std::ranges::count(exited_instances, entry.first.first) != 0;
+  };
+  const Time deadline = std::chrono::steady_clock::now() + kDetachTimeout;
+  // A process that is still running may change the records, so records_ must not keep them yet.
+  HostWatermarks reader(memory_);
+  reader.ScanRecords();
+  if (!exited_instances.empty() && std::ranges::all_of(reader.records_, has_exited))
+    return absl::OkStatus();
+  while (memory_.IsShared()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return absl::AlreadyExistsError(
+          "another gateway with this node configuration path is running; stop it, or use another "
+          "path");
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return absl::OkStatus();
+}
+
 std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
   const std::lock_guard lock(mutex_);
   ScanRecords();
@@ -87,7 +115,11 @@ std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
 Status HostWatermarks::SaveFinalArrays(const std::filesystem::path& path) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (records_.empty()) return absl::OkStatus();
+  if (records_.empty()) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+    return absl::OkStatus();
+  }
   const std::string_view records = AsStringView(memory_.GetBytes().first(end_offset_));
   const uint64_t checksum = XXH3_64bits(records.data(), records.size());
   return WriteFile(path, std::string(AsStringView(GetStructBytes(checksum))).append(records));
@@ -108,8 +140,6 @@ void HostWatermarks::RestoreFinalArrays(const std::filesystem::path& path) {
       std::ranges::copy(records.first(sizeof(Header)), memory_.GetBytes().data());
     }
   }
-  std::error_code error;
-  std::filesystem::remove(path, error);
 }
 
 StatusOr<WatermarkArray> HostWatermarks::CreateArray(uint64_t instance, DiskId disk,

@@ -1,5 +1,10 @@
 #include "daemon/host_memory.h"
 
+#include <sys/shm.h>
+
+#include <algorithm>
+#include <vector>
+
 #include "base/units.h"
 #include "runtime/files.h"
 #include "support/temporary_directory.h"
@@ -30,18 +35,31 @@ TEST_F(HostMemoryTest, ContentOfAnotherLayoutOrSizeIsNotUsed) {
   EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 0);
 }
 
-TEST_F(HostMemoryTest, ContentOfARunningUserIsNeitherUsedNorChanged) {
-  const HostMemory running = OpenMemory("node.toml");
-  const HostMemory second = OpenMemory("node.toml");
-  EXPECT_EQ(GetLastByte(second), 0);
-  GetLastByte(second) = 8;
-  EXPECT_EQ(GetLastByte(running), 7);
+TEST_F(HostMemoryTest, ContentSurvivesAProcessThatCannotExit) {
+  const HostMemory hung = OpenMemory("node.toml");
+  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
 }
 
-TEST_F(HostMemoryTest, SegmentOfADeletedConfigurationIsRemoved) {
+TEST_F(HostMemoryTest, SegmentWithTheSameKeyIsKept) {
+  GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)) = 8;
+  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 8);
+}
+
+TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
   std::filesystem::remove(GetDirectory() / "node.toml");
   OpenMemory("other.toml");
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 0);
+  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+}
+
+TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
+  constexpr int kSegmentCount = 520;
+  std::vector<int> ids;
+  for (int index = 0; index < kSegmentCount; ++index)
+    ids.push_back(HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId());
+  const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
+  EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
+  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
 }
 
 }  // namespace

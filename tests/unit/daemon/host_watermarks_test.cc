@@ -44,8 +44,30 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
     HostWatermarks rebooted(HostMemory::Open(path, HostWatermarks::kMemoryLayout, 4 * kKiB));
     rebooted.RestoreFinalArrays(path);
     EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
-    EXPECT_FALSE(std::filesystem::exists(path));
   }
+  // A second reboot may precede the report to a leader.
+  EXPECT_TRUE(std::filesystem::exists(path));
+  store.RemoveArray(kInstance, /*disk=*/1);
+  ASSERT_TRUE(store.SaveFinalArrays(path).ok());
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(HostWatermarksTest, ArraysSurviveASuccessorThatOutlivesItsPredecessor) {
+  HostWatermarks successor = OpenStore();
+  successor.CreateArray(kInstance, /*disk=*/1, 1).value()[0].Store({3, 4});
+  HostWatermarks restarted = OpenStore();
+  EXPECT_EQ(restarted.CheckInstancesHaveEnded({kInstance}), absl::OkStatus());
+  EXPECT_EQ(restarted.LoadArrays().size(), 1);
+}
+
+TEST_F(HostWatermarksTest, MemoryOfAnInstanceThatMayRunIsRefused) {
+  {
+    HostWatermarks running = OpenStore();
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({})));
+    ASSERT_TRUE(running.CreateArray(kInstance, /*disk=*/1, 1).ok());
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({kInstance + 1})));
+  }
+  EXPECT_EQ(OpenStore().CheckInstancesHaveEnded({}), absl::OkStatus());
 }
 
 TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
