@@ -219,6 +219,7 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     BlockStoreOptions options;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
+    options.defers_background_work = true;
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));

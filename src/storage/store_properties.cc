@@ -11,13 +11,17 @@ constexpr int kMaxBootCount = 56;
 // The limit of BlockStore::SetProperties.
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
 
-// `boot` is the last on its device. `counter` may be of an earlier one, if the device has run on
-// another machine since.
-void CompareWithHost(const HostCounter& counter, pb::Boot& boot) {
-  if (boot.commit_counter() < counter.GetCommitCounter()) {
-    boot.set_integrity(pb::Boot::ROLLED_BACK);
-  } else if (boot.id() == counter.GetBootId()) {
-    boot.set_integrity(pb::Boot::COMPLETE);
+// `counter` may be of an earlier boot than the last, if the device has run on another machine
+// since.
+void CompareWithHost(const HostCounter& counter, pb::StoreProperties& properties) {
+  for (pb::Boot& boot : *properties.mutable_boots()) {
+    const bool is_recorded_boot = boot.id() == counter.GetBootId();
+    const bool is_last_boot = &boot == &*properties.boots().rbegin();
+    if (boot.commit_counter() < counter.GetCommitCounter()) {
+      if (is_recorded_boot || is_last_boot) boot.set_integrity(pb::Boot::ROLLED_BACK);
+    } else if (is_recorded_boot && is_last_boot) {
+      boot.set_integrity(pb::Boot::COMPLETE);
+    }
   }
 }
 
@@ -57,7 +61,7 @@ Status StoreProperties::BeginBoot() {
     pb::Boot& last_boot = *message_.mutable_boots()->rbegin();
     last_boot.set_commit_counter(device_.store->GetCommitCounter());
     if (const HostCounter* counter = device_.store->GetHostCounter())
-      CompareWithHost(*counter, last_boot);
+      CompareWithHost(*counter, message_);
     if (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE) {
       last_boot.set_integrity(pb::Boot::ROLLED_BACK);
     }
@@ -89,12 +93,19 @@ void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
   id_ = id;
   incarnation_ = incarnation;
   GetRecoveryHints().set_incarnation(incarnation);
+  const bool was_rolled_back = IsRolledBack();
   message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
+  if (was_rolled_back) StartHostCounter();
   message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
   Save();
 }
 
+bool StoreProperties::IsRolledBack() const {
+  return std::ranges::count(message_.boots(), pb::Boot::ROLLED_BACK, &pb::Boot::integrity) != 0;
+}
+
 void StoreProperties::StartHostCounter() {
+  if (IsRolledBack()) return;
   device_.store->StartHostCounter(message_.boots().rbegin()->id());
 }
 

@@ -86,6 +86,7 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
   ClosableDevice* const closable_layer = device.get();
   BlockStoreOptions store_options = GetConfig().block_store;
   store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
+  store_options.defers_background_work = true;
   auto store = co_await BlockStore::Open(process, *device, store_options);
   if (absl::IsNotFound(store.status())) {
     store = co_await BlockStore::Format(process, *device, store_options);
