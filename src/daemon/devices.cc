@@ -229,8 +229,9 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     StoreResult store = co_await WaitForStore(loop, pending, timeout, max_operation_time);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
+      HostCounter* const host_update = host_counters.GetCounter((*store)->GetUuid() + " update");
       co_return StorageDevice{device.label, *std::move(store), std::move(pending.device),
-                              closable_layer};
+                              closable_layer, host_update};
     }
     status = store.status();
     if (pending.result.has_value()) pending.device.reset();

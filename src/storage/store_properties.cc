@@ -25,6 +25,15 @@ void CompareWithHost(const HostCounter& counter, pb::StoreProperties& properties
   }
 }
 
+// Returns whether the device predates the host's last boot. Its counter may be the higher one, if
+// that boot has started from an older image. A device forgets a boot only at a later registration.
+bool LacksBootOfHost(const StorageDevice& device, const pb::StoreProperties& properties) {
+  const HostCounter* counter = device.store->GetHostCounter();
+  return counter != nullptr && counter->GetBootId() != 0 && device.host_update != nullptr &&
+         std::ranges::count(properties.boots(), counter->GetBootId(), &pb::Boot::id) == 0 &&
+         properties.highest_epoch() < device.host_update->GetCommitCounter();
+}
+
 }  // namespace
 
 StatusOr<pb::StoreProperties> ParseOwnProperties(const std::string& properties,
@@ -62,7 +71,8 @@ Status StoreProperties::BeginBoot() {
     last_boot.set_commit_counter(device_.store->GetCommitCounter());
     if (const HostCounter* counter = device_.store->GetHostCounter())
       CompareWithHost(*counter, message_);
-    if (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE) {
+    if (LacksBootOfHost(device_, message_) ||
+        (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE)) {
       last_boot.set_integrity(pb::Boot::ROLLED_BACK);
     }
   }
@@ -84,6 +94,10 @@ pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
   *boot.mutable_last_update() = message_.last_update();
   boot.set_boot_id(message_.boots().rbegin()->id());
   boot.mutable_earlier_boots()->Add(message_.boots().begin(), message_.boots().end() - 1);
+  if (IsRolledBack() && device_.host_update != nullptr && device_.host_update->GetBootId() != 0) {
+    boot.mutable_host_last_update()->set_epoch(device_.host_update->GetCommitCounter());
+    boot.mutable_host_last_update()->set_term_id(device_.host_update->GetBootId());
+  }
   return boot;
 }
 
@@ -123,6 +137,11 @@ void StoreProperties::SetInstallationId(uint64_t installation_id) {
 
 void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
   if (id_ == 0) return;
+  if (HostCounter* host_update = device_.host_update) {
+    if (host_update->GetBootId() != update.term_id())
+      host_update->BeginBoot(update.term_id(), update.epoch());
+    host_update->SetCommitCounter(update.epoch());
+  }
   message_.mutable_last_update()->set_epoch(update.epoch());
   message_.mutable_last_update()->set_term_id(update.term_id());
   // A recovery interprets these two relative to last_update, so they change together.

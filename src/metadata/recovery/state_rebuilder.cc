@@ -187,7 +187,8 @@ void MarkSoleMembersUnproven(GlobalState& state, const std::vector<StoredReplica
 Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
   Epoch highest_epoch = state.epoch;
   for (const auto& [uuid, store] : stores) {
-    highest_epoch = std::max(highest_epoch, store.server.highest_epoch());
+    highest_epoch = std::max({highest_epoch, store.server.highest_epoch(),
+                              store.description.host_last_update().epoch()});
   }
   return highest_epoch + kRecoveryEpochGap;
 }

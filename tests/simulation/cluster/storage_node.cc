@@ -97,7 +97,8 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
   }
   open_stores_[label] = store->get();
   UpdateStores();
-  co_return StorageDevice{label, *std::move(store), std::move(device), closable_layer};
+  HostCounter* const host_update = &host_counters_[(*store)->GetUuid() + " update"];
+  co_return StorageDevice{label, *std::move(store), std::move(device), closable_layer, host_update};
 }
 
 DeviceInventory StorageNode::ListDevices() {

@@ -32,6 +32,11 @@ std::string ResolveMemberName(const LeaderContext& context, std::string name) {
   return name;
 }
 
+// Such a store may have lost the only record of a change that the state lacks.
+bool IsRefutedWhileUnproven(const GlobalState& state, const pb::StoreRecord& store) {
+  return state.unproven_epoch != 0 && store.trusted_since() >= state.unproven_epoch;
+}
+
 }  // namespace
 
 bool HasStoresAsBootWitnesses(const GlobalState& state, const paxos::ReplicatedLog& log) {
@@ -123,16 +128,23 @@ std::set<std::string> StateProof::ListMissingServers() const {
     // Its successor testifies instead, unless that may have joined after a lost change.
     const StoreId newest_id = *context_.state.server_stores.at(store.record.server()).rbegin();
     if (store.record.is_replaced() && IsWitnessStore(context_.state, newest_id)) continue;
-    if (!IsWitness(servers_.FindSession(id))) names.insert(context_.state.GetServerOf(id).name());
+    if (!IsWitness(servers_.FindSession(id)) ||
+        IsRefutedWhileUnproven(context_.state, store.record))
+      names.insert(context_.state.GetServerOf(id).name());
   }
   return names;
 }
 
 std::set<std::string> StateProof::ListContradictingNodes() const {
   std::set<std::string> names = gateways_.ListContradictingGateways();
+  std::set<std::string> refuting_hosts;
   for (const paxos::MemberStatus& member : log_.ListMembers()) {
     if (member.has_forked_log) names.insert(member.address);
+    if (member.is_voter && member.is_old_image)
+      refuting_hosts.insert("the host of metadata server " + member.address);
   }
+  // These members alone may have chosen the commands that they have lost.
+  if (2 * refuting_hosts.size() > log_.GetVoterCount()) names.merge(refuting_hosts);
   return names;
 }
 
@@ -155,14 +167,12 @@ std::set<std::string> StateProof::ListRestartedMembers() const {
 
 bool StateProof::HasEnoughWitnesses() const {
   const GlobalState& state = context_.state;
-  if (state.stores.empty() || !context_.log.GetHaltReason().ok() || needs_term_record_)
-    return false;
+  if (state.stores.empty() || !CheckNotContradicted().ok() || needs_term_record_) return false;
   const size_t missing_count = ListMissingServers().size();
   if (missing_count == 0) return true;
   if (HasStoresAsBootWitnesses(state, log_)) {
     const paxos::MemberStatus member = log_.ListMembers().front();
-    return !member.may_be_old_image ||
-           (member.follows_clean_stop && missing_count == 1 && ListContradictingNodes().empty());
+    return !member.may_be_old_image || (member.follows_clean_stop && missing_count == 1);
   }
   // Each command is then on a server that has kept running. Writes may be on the missing one alone.
   const auto has_restarted = [&](const auto& entry) {
@@ -175,8 +185,7 @@ bool StateProof::HasEnoughWitnesses() const {
   return missing_count == 1 && state.feature_level >= kFeatureLevelV06 &&
          log_.GetVoterCount() > 1 && CountWitnessServers(state) >= kMinRedundantWitnessCount &&
          std::none_of(state.stores.begin(), state.stores.end(), has_restarted) &&
-         std::none_of(state.disks.begin(), state.disks.end(), lacks_witness) &&
-         ListContradictingNodes().empty();
+         std::none_of(state.disks.begin(), state.disks.end(), lacks_witness);
 }
 
 Status StateProof::TakeTrustedMembers(pb::AdminRequest& request) {
@@ -237,7 +246,14 @@ Problem StateProof::DescribeWait() const {
     const std::string& name = session.channel->GetPeer().name();
     if (IsWitness(&session) && servers.erase(name) != 0) servers.insert("every device of " + name);
   }
-  alternatives.push_back(servers.empty() ? "the storage servers" : JoinNames(servers));
+  const bool has_refuted_store = std::ranges::any_of(context_.state.stores, [&](const auto& entry) {
+    return IsRefutedWhileUnproven(context_.state, entry.second.record);
+  });
+  if (!has_refuted_store) {
+    alternatives.push_back(servers.empty() ? "the storage servers" : JoinNames(servers));
+  } else if (alternatives.empty()) {
+    alternatives.emplace_back("an operator, since a device has returned with older data");
+  }
   return {.kind = ProblemKind::kMetadataUnproven,
           .node = fmt::format("{}", fmt::join(ListRestartedMembers(), " ")),
           .detail = fmt::format("{}", fmt::join(alternatives, ", or for "))};

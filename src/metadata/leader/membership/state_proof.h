@@ -18,7 +18,8 @@ bool HasStoresAsBootWitnesses(const GlobalState& state, const paxos::ReplicatedL
 
 // While the Paxos log is unproven, holds back commands and collects the evidence of other nodes
 // that the global state lacks no change. A node is a witness once it has registered, which compares
-// its history with the state, and has answered in the present proof round. See docs/paxos.md.
+// its history with the state, and has answered in the present proof round. A store that has been
+// rolled back is none. See docs/paxos.md.
 class StateProof {
  public:
   StateProof(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
