@@ -81,6 +81,7 @@ TEST_F(HostCounterTest, RegisteredImageDoesNotHideANewerImageFromARecovery) {
   StartAllNodes();
   StopMetadataServers();
   RestartFromImages(newer_images);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Wipe();
   MetadataNode& member = cluster_.GetMetadataNodes()[0];
   EXPECT_THAT(GetMessage(RunMetadataRecovery(cluster_, member, {})),
               testing::HasSubstr("older data than it acknowledged"));
@@ -102,7 +103,10 @@ TEST_F(BackgroundCommitTest, SlowStartDoesNotRaiseTheCounterOfAnImage) {
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "other", write));
   ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'other' snapshot: 'old'"));
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "other", write));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'other' gateway: 'gateway-0'"));
+  simulation_.RunFor(10s);
   ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'other' snapshot: 'old'"));
+  simulation_.RunFor(100ms);
   StopMetadataServers();
   const Images images = SaveImages();
   ASSERT_OK(RunRequest(kWriteFirstBlock));

@@ -54,9 +54,9 @@ TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
 
 TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
   constexpr int kSegmentCount = 520;
-  std::vector<int> ids;
+  std::vector<int> ids(kSegmentCount);
   for (int index = 0; index < kSegmentCount; ++index)
-    ids.push_back(HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId());
+    ids[index] = HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId();
   const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
   EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
   EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
