@@ -63,7 +63,7 @@ Status GatewayHandover::TakeOver(HandoverChannel& channel) {
   PETAL_RETURN_IF_ERROR(channel.SendMessage(message));
 
   // With a timeout, both processes could give up.
-  const Status status = channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).status();
+  Status status = channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).status();
   if (!status.ok()) {
     // The other process exits if it has sent the message, and otherwise continues.
     channel.StopReceiving();
