@@ -362,10 +362,16 @@ TEST_F(CloneTest, MetadataRecoveryRestoresNoLinkThatOnlyTheGatewaySawRemoved) {
 TEST_F(CloneTest, MetadataRecoveryKeepsAParentSnapshotThatOnlyItsCloneKnows) {
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_OK(cluster_.WaitUntilHealthy());
-  right_->Kill();
+  // Any other server would get a backup with the snapshot.
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
   ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'late'"));
   left_->Kill();
-  simulation_.RunFor(100ms);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_) node.Start();
+  }
+  simulation_.RunFor(2s);
   ASSERT_OK(CreateClone("disk@late", "late"));
   right_->Start();
   ASSERT_OK(RecoverMetadata());

@@ -48,6 +48,12 @@ Future<bool> BackupWriter::RequestBackup() {
   return is_saved;
 }
 
+Task<bool> BackupWriter::RequestAllCopies() {
+  const bool is_saved = co_await RequestBackup();
+  const Semaphore::Permit lock = co_await write_lock_.Acquire();
+  co_return is_saved;
+}
+
 void BackupWriter::AnswerRequests(Epoch epoch, bool is_saved) {
   while (!requests_.empty() && requests_.begin()->first <= epoch) {
     requests_.extract(requests_.begin()).mapped()(is_saved);
@@ -90,6 +96,7 @@ Task<> BackupWriter::RunBackups() {
 
 // One at a time, because a store drops its former backup at the first chunk.
 Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
+  const Semaphore::Permit lock = co_await write_lock_.Acquire();
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
   while (used_servers.size() < kCopyCount && tried_stores.size() < 16 * kCopyCount) {

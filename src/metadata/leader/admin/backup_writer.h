@@ -5,6 +5,7 @@
 #include <string>
 
 #include "metadata/leader/sessions/server_sessions.h"
+#include "runtime/semaphore.h"
 
 namespace petal {
 
@@ -15,6 +16,8 @@ class BackupWriter {
 
   // Yields whether a store has made a backup durable that contains the present state.
   Future<bool> RequestBackup();
+  // As above, but waits for all copies that can be written.
+  Task<bool> RequestAllCopies();
 
  private:
   // Completes the requests for states up to `epoch`.
@@ -32,6 +35,8 @@ class BackupWriter {
   Epoch saved_epoch_ = 0;
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;
+  // Held while the copies of a backup are written.
+  Semaphore write_lock_{context_.node.loop, 1};
   std::function<void(bool)> wake_;
   TaskScope tasks_;
 };

@@ -70,6 +70,14 @@ std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& s
   return stores;
 }
 
+// Returns whether two servers have a connected store.
+bool HasTwoServers(const LeaderContext& context, const StoreMonitor& monitor,
+                   ServerSessions& sessions) {
+  std::vector<StoreId> candidates;
+  for (const auto& [id, store] : context.state.stores) candidates.push_back(id);
+  return ChooseStores(monitor, sessions, candidates).size() >= 2;
+}
+
 // Yields whether `count` of `stores`, a result of ChooseStores, have made their updates durable.
 Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& sessions,
                                  const std::vector<StoreId>& stores, size_t count) {
@@ -121,7 +129,10 @@ Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.
   bool is_confirmed = context.state.stores.empty();
+  // A recovery may lack the only running server of a disk. Full devices take no backup, though.
+  const bool prefers_backup = stores.size() == 1 && HasTwoServers(context, monitor, sessions);
   if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
+  if (prefers_backup) co_await backups.RequestAllCopies();
   if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
   if (!is_confirmed) {
     co_return absl::UnavailableError(
