@@ -98,3 +98,15 @@ def test_recovery_of_an_older_release_fences_no_device(cluster, version):
     cluster.run(*get_recover_arguments(cluster))
     cluster.manage("up")
     assert has_pattern(uri, seed=1)
+
+
+def test_older_command_that_needs_a_gateway_is_refused_with_the_reason(cluster, tmp_path):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    old_command = (get_release_binary("0.6.0"), "--config", cluster.config_path)
+    write_pattern(cluster.create_attached_disk("vm", DISK_SIZE), seed=1)
+    run_checked(*old_command, "--timeout", 120, "snapshot", "create", "vm@image")
+    run_checked(*old_command, "--timeout", 120, "disk", "clone", "vm@image", "clone")
+    for arguments in (("export", "vm@image", tmp_path / "image"), ("flatten", "clone")):
+        result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
+        assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
