@@ -150,7 +150,7 @@ Task<Status> Repairer::CopyTrims(std::vector<BlockRange> ranges) {
       return !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
                          1);
     });
-    std::erase_if(records, [](const BlockRecord& each) { return each.kind != RecordKind::kZero; });
+    std::erase_if(records, [](const BlockRecord& each) { return !IsTrim(each.kind); });
     if (!batch.replacements.empty()) {
       MarkCovered("repair.trims_first");
       PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch));
