@@ -294,6 +294,8 @@ class BlockStore {
 
     std::vector<Extent> extents;
     uint64_t end = 0;
+    // If either layer has a kLost record, the first range with one. `extents` are inexact there.
+    BlockRange lost_blocks;
   };
   // Returns the blocks for which two live layers see different records, ascending, within a
   // non-empty prefix of `blocks`.

@@ -141,8 +141,11 @@ std::vector<Replacement> SyncCopier::ExcludeOwnRecords(
   std::vector<Replacement> parts;
   for (const Replacement& replacement : replacements) {
     BlockRange rest = replacement.blocks;
+    const RecordSet own_records{blocks.ListRecords(id, rest)};
+    // The copy omits their blocks, so it is not complete before their restoration.
+    replica_.RecordDamage(ListDamagedRecords(own_records));
     for (const Replacement& own :
-         ListOverlays(blocks.ListRecords(id, rest), blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
+         ListOverlays(own_records.records, blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
       if (rest.begin < own.blocks.begin) parts.push_back({{rest.begin, own.blocks.begin}});
       parts.push_back(
           {own.blocks, {.end = GetLayerGroup(blocks.GetLayers(id), own.layers.begin).begin}});

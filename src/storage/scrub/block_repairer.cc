@@ -245,8 +245,7 @@ Task<> BlockRepairer::Run() {
     is_in_pass_ = false;
     has_groups_ = has_groups_ && HasDamage();
     replica_.UpdateReport();
-    const Duration max_delay =
-        conclusive_pass_count_ >= kLostPassCount ? kMaxLostRetryDelay : kMaxRetryDelay;
+    const Duration max_delay = IsLost() ? kMaxLostRetryDelay : kMaxRetryDelay;
     if (HasDamage()) SchedulePass(std::clamp(2 * retry_delay_, kMinRetryDelay, max_delay));
   }
 }
@@ -324,13 +323,15 @@ Task<> BlockRepairer::RunPass() {
   unrestored_count_ = unrestored_count;
 }
 
+bool BlockRepairer::IsLost() const { return conclusive_pass_count_ >= kLostPassCount; }
+
 void BlockRepairer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
   if (!HasDamage()) return;
   is_reported_ = pass_count_ != 0;
   pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();
   *damage.mutable_segment() = Encode(replica_.GetId());
   damage.set_block_count(unrestored_count_);
-  damage.set_is_lost(conclusive_pass_count_ >= kLostPassCount);
+  damage.set_is_lost(IsLost());
   damage.set_is_unreadable(answered_pass_count_ >= kLostPassCount);
 }
 

@@ -65,6 +65,8 @@ class BlockRepairer {
 
   void ReportDamage(pb::ServerHeartbeat::Store& heartbeat);
   bool HasDamage() const { return !damaged_.IsEmpty(); }
+  // Every other replica has answered several times that it lacks the damaged blocks.
+  bool IsLost() const;
   // There is damage for which no pass has ended, or that no heartbeat has reported since.
   bool HasUnreportedDamage() const { return HasDamage() && !is_reported_; }
 
