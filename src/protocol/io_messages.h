@@ -197,7 +197,7 @@ inline constexpr uint64_t kMaxChangedBlocks = 65536;
 struct FillHeader {
   // The requested blocks before these need no fill. Those after them are not described.
   BlockRange blocks;
-  // Bit i is set if the oldest live layer has no record of block blocks.begin + i.
+  // Bit i is set if a live layer has no record of block blocks.begin + i, or a tombstone.
   uint64_t absent_mask = 0;
 };
 

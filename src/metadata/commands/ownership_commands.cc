@@ -249,6 +249,7 @@ StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
   return Mutation([record](GlobalState& target) {
     target.PutDisk(record);
     ForgetDigests(target, record.id());
+    RestartFlattensOfDescendants(target, record.id());
     target.AddEvent(fmt::format("an operator accepted data loss on disk {}", record.name()));
   });
 }
