@@ -54,7 +54,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         state_(store_->state),
         uuid_(store_->superblock.FormatUuid()),
         hang_detector_(loop, device),
-        log_(loop, hang_detector_, *store_, options,
+        log_(loop, flush_monitor_, *store_, options,
              [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
@@ -515,6 +515,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   StoreState& state_;
   const std::string uuid_;
   HangDetector hang_detector_;
+  // Every write must use it.
+  FlushMonitor flush_monitor_{hang_detector_};
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;
@@ -528,7 +530,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
   Discarder discarder_;
-  StoreGrower grower_{{loop_, hang_detector_}, *store_, log_, space_};
+  StoreGrower grower_{loop_, flush_monitor_, *store_, log_, space_};
   MetadataScrubber metadata_scrubber_;
   OrphanReclaimer orphan_reclaimer_{loop_, state_, log_, pager_};
 };

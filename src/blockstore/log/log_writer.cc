@@ -9,7 +9,7 @@ namespace petal::blockstore {
 constexpr size_t kMaxDurableWriteCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 
-LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
                      const BlockStoreOptions& options, AllocateFunction allocate_overflow_block)
     : loop_(loop),
       device_(device),

@@ -34,7 +34,7 @@ class LogWriter {
   using AllocateFunction = absl::AnyInvocable<std::optional<Location>()>;
 
   // Continues after the last commit of `store`, which must outlive this object.
-  LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+  LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
             const BlockStoreOptions& options, AllocateFunction allocate_overflow_block);
 
   const Status& GetHealth() const { return health_; }
@@ -163,7 +163,7 @@ class LogWriter {
   void RunWaiters();
 
   EventLoop& loop_;
-  FlushMonitor device_;
+  FlushMonitor& device_;
   Superblock superblock_;
   std::array<bool, kSuperblockCount> needs_superblock_write_ = {};
   LogLayout& layout_;

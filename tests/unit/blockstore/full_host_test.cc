@@ -54,5 +54,22 @@ TEST_F(FullHostTest, FailedFlushRepeatsTheWritesOfTheOtherWriter) {
   EXPECT_GT(host.GetDrive().GetCounters().error_count, 50);
 }
 
+// The growth writes the new trailer durably, beside the batches.
+TEST_F(FullHostTest, FailedFlushOfAGrowthRepeatsTheBatch) {
+  constexpr uint64_t kBlockCount = 300;
+  DriveOptions& options = host.GetDrive().GetOptions();
+  options.error_code = StatusCode::kResourceExhausted;
+  options.flush_error_probability = 0.2;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    host.GetDrive().Enlarge(4 * kMiB);
+    GetStore().StartGrowth();
+    ASSERT_EQ(WriteDurably(block, MakeBlocks(block + 1)), absl::OkStatus());
+  }
+  options.flush_error_probability = 0;
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(ReadValue(block), block + 1);
+  EXPECT_GT(GetCoverageCounts()["blockstore.grown"], 10);
+}
+
 }  // namespace
 }  // namespace petal::blockstore
