@@ -43,8 +43,8 @@ void PrepareFill(const Replica& replica, BlockRange blocks, BlockStore::ReadCall
   const Layer oldest_layer = layers.snapshots.empty() ? layers.head : layers.snapshots.front();
   uint64_t absent_mask =
       MakeBlockMask(blocks, blocks.begin) & ~GetRecordMask(store, segment, oldest_layer, blocks);
-  const bool fills_tombstones =
-      replica.GetStore().GetContext().node.feature_level >= kFeatureLevelV07;
+  const FeatureLevel feature_level = replica.GetStore().GetContext().node.feature_level;
+  const bool fills_tombstones = feature_level >= kFeatureLevelV07;
   for (const BlockRecord& record : store.ListRecords(segment, blocks)) {
     // A lost block may be absent too. It fails the request below, so another replica answers it. A
     // tombstone shows the parent, which `disk recover` may have given data there.
@@ -52,7 +52,9 @@ void PrepareFill(const Replica& replica, BlockRange blocks, BlockStore::ReadCall
       absent_mask |= MakeBlockMask({record.block, record.block + 1}, blocks.begin);
   }
   FillHeader header{{blocks.end, blocks.end}};
-  const bool may_skip = MaySkipFill(replica.GetView().config);
+  // A gateway before 0.7.0 would send the additional blocks although it may send none.
+  const SegmentConfig& config = replica.GetView().config;
+  const bool may_skip = MaySkipFill(config) || !MaySendFill(config, feature_level);
   if (absent_mask != 0 || !may_skip) {
     header.blocks = may_skip ? GetEnclosingRange(absent_mask, blocks.begin) : blocks;
     header.blocks.end =

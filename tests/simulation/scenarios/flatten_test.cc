@@ -73,6 +73,24 @@ TEST_F(FlattenAfterRecoveryTest, FlattenKeepsWhatATombstoneShows) {
     EXPECT_TRUE(ReadFirstStripe(name) == content) << name;
 }
 
+class FlattenDuringUpgradeTest : public CloneTest {
+ protected:
+  FlattenDuringUpgradeTest()
+      : CloneTest({.storage_count = 6, .cluster = {.max_feature_level = kFeatureLevelV06}}) {}
+};
+
+TEST_F(FlattenDuringUpgradeTest, SpareGetsNoFill) {
+  homes_[0]->Kill();
+  ASSERT_OK(ChangeBlocks(0));
+  StartFlatten();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(HasReached("client.fill"));
+  ASSERT_OK(ChangeBlocks(1));
+  homes_[0]->Start();
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
 class FlattenTest : public CloneTest {};
 
 TEST_F(FlattenTest, SharedDiskKeepsThePositionOfEachOwner) {

@@ -60,7 +60,10 @@ Status FillStage::CompletePreparation(const Request& request, const Status& stat
     return absl::UnavailableError("no replica has prepared the fill in time");
   }
   PETAL_RETURN_IF_ERROR(status);
-  return fill.BuildPayload(reply, MaySkipFill(segments_[fill.part.segment].GetView().config));
+  const SegmentConfig& config = segments_[fill.part.segment].GetView().config;
+  if (!MaySendFill(config, context_.GetFeatureLevel()))
+    return absl::UnavailableError("the segment is degraded, and the cluster is not upgraded");
+  return fill.BuildPayload(reply, MaySkipFill(config));
 }
 
 void FillStage::IssueFill(Request& request) {
@@ -91,7 +94,7 @@ Status Fill::BuildPayload(ByteSpan reply, bool may_skip) {
     return absl::InternalError(
         "a storage server has described other blocks than those of the fill");
   }
-  // The server had an earlier config, or runs a version before 0.7.0.
+  // The server had an earlier config or feature level.
   if (!may_skip && blocks.begin != part.blocks.begin)
     return absl::UnavailableError("the reply omits blocks that may have one copy");
   end_block = blocks.end;
