@@ -17,12 +17,13 @@ trim took its whiteouts from `Request::whiteouts`, which only the trim stage fil
 `ForEachZeroOperation`, through which every trim passes, stores whiteouts within the parent's size unless the request has asked
 where the parent has holes.
 
-Asking the parent was rejected. Before the request, it would make a write of whole blocks wait for an unavailable parent. At the
+Waiting for the parent was rejected. Before the request, it would make a write of whole blocks wait for an unavailable parent. At the
 cut, it would make the snapshot wait.
 
 ## Cost
 
-Whiteouts also where the parent has holes: about 1% of the remainder, in that snapshot only.
+The cut waits for the whiteouts, about 1 s for each GiB of the remainder on devices of 100 MiB/s. They take about 1% of it, in that snapshot only.
+[data-2](data-2-cut-waits-for-whiteouts.md) omits them in the parent's holes.
 
 ## Test
 

@@ -25,6 +25,13 @@ class CloneRecordTest : public CloneTest {
     return absl::OkStatus();
   }
 
+  void SetDriveLatency(Duration latency) {
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      DriveOptions& drive = node.GetDrives().front()->GetOptions();
+      drive.min_latency = drive.max_latency = latency;
+    }
+  }
+
   void SetRepairLatency(Duration latency) {
     for (const StorageNode& source : cluster_.GetStorageNodes()) {
       for (const StorageNode& target : cluster_.GetStorageNodes())
@@ -76,10 +83,7 @@ TEST_F(CloneRecordTest, SnapshotDuringAllocatedZeroingHidesTheParent) {
   ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
   ASSERT_OK(CreateClone("disk@large", "large"));
   ASSERT_OK(Send({RequestKind::kWrite, kSize / 2, kSize / 4}, "large"));
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    DriveOptions& drive = node.GetDrives().front()->GetOptions();
-    drive.min_latency = drive.max_latency = 10ms;
-  }
+  SetDriveLatency(10ms);
   // The request needs no server of the parent.
   for (StorageNode* node : {left_, right_}) node->Kill();
   ASSERT_OK(Send({RequestKind::kWrite, 0, 2 * kStripeSize}, "large"));
@@ -90,6 +94,21 @@ TEST_F(CloneRecordTest, SnapshotDuringAllocatedZeroingHidesTheParent) {
   GetGateway(1).Kill();
   for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
   ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneRecordTest, SnapshotDuringAllocatedZeroingHasNoWhiteoutsInLongHoles) {
+  constexpr uint64_t kSize = 24 * kMiB;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  for (const uint64_t offset : {kSize / 2, kSize - kBlockSize})
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+  ASSERT_OK(CreateClone("disk@large", "large"));
+  ASSERT_OK(Send({RequestKind::kWrite, kSize / 2 - kStripeSize, 2 * kStripeSize}, "large"));
+  SetDriveLatency(10ms);
+  GetGateway(1).SubmitRequest("large", {RequestKind::kWriteAllocatedZeroes, 0, kSize});
+  ASSERT_OK(CreateAttachedSnapshot("during", "large"));
+  EXPECT_EQ(GetCoverageCounts()["client.whiteout_of_repeated_zeros"], 2);
   ASSERT_OK(ReadExports());
 }
 

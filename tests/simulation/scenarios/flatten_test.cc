@@ -80,6 +80,8 @@ class FlattenDuringUpgradeTest : public CloneTest {
 };
 
 TEST_F(FlattenDuringUpgradeTest, SpareGetsNoFill) {
+  // The spare of an empty segment would become current.
+  ASSERT_OK(Send({RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize}));
   homes_[0]->Kill();
   ASSERT_OK(ChangeBlocks(0));
   StartFlatten();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "client/clones/parent_holes.h"
 #include "client/requests/partial_blocks.h"
 #include "client/requests/stages/request_stages.h"
 
@@ -34,11 +35,21 @@ void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange b
       emit_up_to(whiteouts.end, IoOperation::kWhiteout);
     }
   }
-  // Only a trim has asked where the parent has holes. A write must not wait for the parent.
-  while (request.kind != Request::Kind::kZero && blocks.begin < parent_end) {
-    MarkCovered("client.whiteout_of_repeated_zeros");
-    emit_up_to(std::min(parent_end, blocks.begin + kMaxWhiteoutBlocks), IoOperation::kWhiteout);
+  // A write does not wait for the parent, so it hides all of it but the holes that are known.
+  const auto hide_up_to = [&](uint64_t end) {
+    while (blocks.begin < std::min(end, parent_end)) {
+      MarkCovered("client.whiteout_of_repeated_zeros");
+      emit_up_to(std::min({end, parent_end, blocks.begin + kMaxWhiteoutBlocks}),
+                 IoOperation::kWhiteout);
+    }
+  };
+  if (request.parent_holes != nullptr) {
+    for (const BlockRange hole : request.parent_holes->GetHoles(segment)) {
+      hide_up_to(hole.begin);
+      emit_up_to(hole.end, IoOperation::kZero);
+    }
   }
+  if (request.kind != Request::Kind::kZero) hide_up_to(blocks.end);
   emit_up_to(blocks.end, IoOperation::kZero);
 }
 
@@ -77,6 +88,12 @@ void ReplicationStage::IssueWrite(Request& request) {
   if (request.RepeatsZeros()) {
     request.unissued_blocks = whole;
     request.are_unissued_blocks_zeroed = false;
+    if (clone_reader_.HasParent()) {
+      request.parent_holes = std::make_shared<ParentHoles>();
+      geometry_.ForEachSegment(whole, [&](uint32_t segment, BlockRange blocks) {
+        request.parent_holes->StartQuery(clone_reader_, segment, blocks);
+      });
+    }
     return IssueRepeatedZeros(request);
   }
   const Overlap part = GetOverlap(request, whole);
