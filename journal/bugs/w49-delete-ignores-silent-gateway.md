@@ -6,9 +6,12 @@
 
 **Cause.** The driver ignored `unavailable` from `disk detach --if-unused`, and then detached without a condition.
 
-**Fix.** An attachment that Cinder has forgotten is removed only by `--if-unused`. Without an answer the operation fails, and a deletion leaves the volume
-`available`. An attachment that Cinder lists is removed only by `terminate_connection`.
+**Fix.** A delete, revert or reimage removes no attachment, and so fails; a deletion leaves the volume `available`. An attach removes a forgotten
+one only by `--if-unused`, and fails without an answer.
 
-**Cost.** A forgotten attachment of a dead host needs `petal disk detach`, or Cinder's forced detach.
+**Rejected.** The first fix let a delete rely on `--if-unused` too. Another independent tester showed that an idle VM has no connection after a
+gateway restart, because QEMU reconnects only at its next request.
 
-**Test.** `test_forgotten_attachment_of_a_silent_gateway_prevents_the_deletion` in `test_openstack_faults.py`.
+**Cost.** A forgotten attachment needs `petal disk detach`, or Cinder's forced detach.
+
+**Test.** `test_forgotten_attachment_prevents_the_deletion` in `test_openstack_faults.py`.

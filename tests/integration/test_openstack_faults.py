@@ -70,16 +70,26 @@ def test_detach_succeeds_only_after_the_fence(cloud):
     cloud.detach_volume(attachment)
 
 
-def test_forgotten_attachment_of_a_silent_gateway_prevents_the_deletion(cloud):
+def test_forgotten_attachment_prevents_the_deletion(cloud):
     start_cloud(cloud, petal_timeout=5, petal_attempt_count=2)
     volume = cloud.create_volume()
-    with connect_nbd(get_nbd_uri(cloud.attach_volume(volume))) as handle:
+    uri = get_nbd_uri(cloud.attach_volume(volume))
+    with connect_nbd(uri) as handle:
         handle.pwrite(b"in use", 0)
         volume.reset_state("available", "detached")
         with pause_nodes(cloud, "gateway-0"):
             volume.delete()
             wait_for_status(volume)
         assert handle.pread(6, 0) == b"in use"
+
+    # An idle VM has no connection after a gateway restart.
+    volume.delete()
+    wait_for_status(volume)
+    with connect_nbd(uri) as handle:
+        assert handle.pread(6, 0) == b"in use"
+    cloud.cinder.volumes._action("os-force_detach", volume, {})
+    delete_resources(volume)
+    assert list_disk_names(cloud) == []
 
 
 def test_terminate_connection_ends_only_its_own_attachment(cloud):

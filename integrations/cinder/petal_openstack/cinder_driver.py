@@ -16,7 +16,7 @@ from oslo_log import log
 from oslo_service import loopingcall
 
 from petal_openstack.command import PetalCommand, PetalError
-from petal_openstack.connections import Connections, list_attached_hosts
+from petal_openstack.connections import Connections
 from petal_openstack.disks import STAGED_PREFIX, Disks, count_descendant_copies
 from petal_openstack.images import download_raw_file, upload_raw_file
 from petal_openstack.settings import DiskSettings, load_settings
@@ -77,12 +77,12 @@ def load_new_volume_settings(volume: Any) -> DiskSettings:
 
 
 @contextlib.contextmanager
-def translate_errors(busy_error: Exception, *error_codes: str) -> Iterator[None]:
+def translate_in_use(busy_error: Exception) -> Iterator[None]:
     """After `busy_error`, Cinder leaves the object available instead of in an error state."""
     try:
         yield
     except PetalError as error:
-        if error.error_code not in error_codes:
+        if error.error_code != "in_use":
             raise
         LOG.warning("%s", error)
         raise busy_error from error
@@ -218,13 +218,10 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
 
     def delete_volume(self, volume: Any) -> None:
         busy_error = exception.VolumeIsBusy(volume_name=volume.name)
-        with get_disk_lock(volume.id), translate_errors(busy_error, "in_use"):
+        with get_disk_lock(volume.id), translate_in_use(busy_error):
             # A cascading deletion continues after a busy snapshot.
             if list_snapshots(volume):
                 raise busy_error
-            # A silent gateway may have a client.
-            with translate_errors(busy_error, "unavailable"):
-                self._connections.detach_forgotten_hosts(volume)
             self._disks.delete_staged_disk(volume.name)
             self._disks.delete_disk(volume.name)
         self._retyped_ids.discard(volume.id)
@@ -270,17 +267,15 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
 
     def delete_snapshot(self, snapshot: Any) -> None:
         busy_error = exception.SnapshotIsBusy(snapshot_name=snapshot.name)
-        with get_disk_lock(snapshot.volume_id), translate_errors(busy_error, "in_use"):
+        with get_disk_lock(snapshot.volume_id), translate_in_use(busy_error):
             self._disks.delete_snapshot(snapshot.volume_name, snapshot.name)
 
     @contextlib.contextmanager
     def _replace_content(self, volume: Any) -> Iterator[None]:
+        """petal refuses to replace an attached disk, also if Cinder has forgotten the host."""
         wait_for_pending_copies(volume)
         with get_disk_lock(volume.id):
-            if hosts := list_attached_hosts(volume):
-                raise exception.InvalidVolume(reason=f"it is attached to {', '.join(hosts)}")
             self._disks.end_replacement(volume.name)
-            self._connections.detach_forgotten_hosts(volume)
             yield
 
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:

@@ -90,10 +90,6 @@ class Connections:
         for gateway in {*disk["attachments"], disk["owner"] or "none"} if disk else ():
             self._detach_gateway(volume.name, gateway)
 
-    @coordination.synchronized("petal-{volume.id}")  # type: ignore[misc]
-    def detach_forgotten_hosts(self, volume: Any) -> None:
-        self._detach_stale_gateways(volume.name, list_attached_hosts(volume))
-
     def _detach_gateway(self, name: str, gateway: str, *options: str) -> None:
         """Returns once `gateway` is fenced, which the leader also awaits before `not_found`."""
         if GATEWAY_NAME_PATTERN.fullmatch(gateway):

@@ -96,6 +96,7 @@ class Disks:
         disk = self.find_disk(name)
         if not disk or disk["name"] != name:
             return self._purge_disk(disk)
+        # Even an attachment without a client can be a running VM's: QEMU reconnects only for I/O.
         if disk["attachments"] and not disk["undo_snapshot"]:
             raise PetalError(f"disk {name} is attached to {disk['attachments'][0]}", "in_use")
         for snapshot in list_visible_snapshots(disk):
