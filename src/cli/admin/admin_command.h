@@ -34,8 +34,13 @@ std::string CheckPrintableName(const std::string& text);
 // Splits "DISK@SNAPSHOT".
 StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name);
 
-// For a request that is sent several times, and must be applied once.
-uint64_t GenerateIdempotencyKey();
+// For a request that is sent several times, and must be applied once. The key depends on
+// --request-id and on `arguments`, which default to the request. Without an ID it is random.
+void AssignIdempotencyKey(const GlobalOptions& global, pb::AdminRequest& request,
+                          const std::string& arguments = "");
+
+// Prints the result of a repeated command that has nothing more to report.
+void PrintRepetition(const GlobalOptions& global);
 
 const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response);
 StatusOr<pb::DiskInfo> FetchDisk(const GlobalOptions& global, const std::string& name);

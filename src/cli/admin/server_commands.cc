@@ -70,7 +70,7 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
     PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
     return true;
   }
-  request.set_idempotency_key(GenerateIdempotencyKey());
+  AssignIdempotencyKey(global, request);
   ProgressPrinter progress("Removing " + name);
   const Time start_time = std::chrono::steady_clock::now();
   GlobalOptions attempt = global;
@@ -245,6 +245,9 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
             ? fmt::format("Removed {}.\n", subject)
             : fmt::format("The data of {} is being copied. Repeat this command later.\n", subject));
     if (!is_removed || !is_server) return absl::OkStatus();
+    // A newer server may have the name.
+    if (*global.is_repetition && !absl::IsNotFound(FetchServer(global, action->name()).status()))
+      return absl::OkStatus();
     return MarkLocalServerRemoved(std::filesystem::path(global.config_path).parent_path(),
                                   action->name());
   });

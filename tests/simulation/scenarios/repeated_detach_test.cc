@@ -20,6 +20,9 @@ TEST_F(RepeatedDetachTest, WaitsUntilTheGatewayIsFenced) {
   ASSERT_OK(WriteDisk());
   EXPECT_TRUE(absl::IsDeadlineExceeded(Detach("detach_disk")));
   EXPECT_TRUE(absl::IsDeadlineExceeded(Detach("detach_unused_disk")));
+  // Without the disk's name, a repetition would have nothing to wait for.
+  EXPECT_TRUE(absl::IsDeadlineExceeded(
+      GetStatus(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'other'", 20s))));
 
   network_.Heal();
   EXPECT_TRUE(absl::IsNotFound(Detach("detach_disk")));

@@ -76,7 +76,7 @@ Task<> BackupWriter::RunBackups() {
     const auto directory = SummarizeDirectory(state);
     const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
     if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&
-        !lacks_copies)
+        !lacks_copies && !unsaved_requests_.HasUnsavedRequest())
       continue;
     const std::string backup =
         EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers);
@@ -96,6 +96,7 @@ Task<> BackupWriter::RunBackups() {
 
 // One at a time, because a store drops its former backup at the first chunk.
 Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
+  const std::deque<uint64_t> keys = context_.state.idempotency_keys;
   const Semaphore::Permit lock = co_await write_lock_.Acquire();
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
@@ -108,6 +109,7 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     if (!status.ok()) continue;
     used_servers.insert(server);
     saved_epoch_ = epoch;
+    unsaved_requests_.SetSavedKeys(keys);
     AnswerRequests(epoch, /*is_saved=*/true);
   }
   co_return used_servers.size();

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "metadata/leader/admin/unsaved_requests.h"
 #include "metadata/leader/sessions/server_sessions.h"
 #include "runtime/semaphore.h"
 
@@ -18,12 +19,13 @@ class BackupWriter {
   Future<bool> RequestBackup();
   // As above, but waits for all copies that can be written.
   Task<bool> RequestAllCopies();
+  UnsavedRequests& GetUnsavedRequests() { return unsaved_requests_; }
 
  private:
   // Completes the requests for states up to `epoch`.
   void AnswerRequests(Epoch epoch, bool is_saved);
   Task<> RunBackups();
-  // Returns the number of copies written.
+  // Returns the number of copies written. `backup` must be that of the present state.
   Task<size_t> WriteCopies(const std::string& backup, Epoch epoch);
   Task<Status> WriteCopy(StoreId store, const std::string& backup, Epoch epoch);
   // Returns 0 if every connected store is in `tried_stores` or on one of `used_servers`.
@@ -33,6 +35,7 @@ class BackupWriter {
   LeaderContext& context_;
   ServerSessions& servers_;
   Epoch saved_epoch_ = 0;
+  UnsavedRequests unsaved_requests_{context_.state};
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;
   // Held while the copies of a backup are written.

@@ -164,6 +164,16 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   const GlobalState& state = context.state;
   const std::optional<std::string> disk_name = GetChangedDiskName(request);
   if (!disk_name) co_return co_await handler;
+  const BackupNeed need = backups.GetUnsavedRequests().GetBackupNeed(request);
+  if (need != BackupNeed::kNone) {
+    const bool is_saved = co_await backups.RequestBackup();
+    if (!is_saved && need == BackupNeed::kRequired) {
+      co_return absl::UnavailableError(
+          "no device has saved the request ID of an earlier change to this name; free some space, "
+          "or check `petal status`");
+    }
+  }
+  backups.GetUnsavedRequests().AddRequest(request);
   const CallResult answer = co_await client->Call(
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
