@@ -7,9 +7,9 @@ left it attached.
 
 **Cause.** Cinder passes no attachment ID, so the driver counted the host's rows. Cinder changes those only after the driver has returned.
 
-**Fix.** The driver adds a token to the connector, which Cinder stores and passes back. Under the volume's lock it stores the connector itself,
-and marks it as terminated. A host is detached once it has no other attachment.
+**Fix.** The driver adds a token to the connector, which Cinder stores and passes back. The next call waits until Cinder has stored it. Under the
+volume's lock, the driver marks a connector as terminated. A host is detached once it has no other attachment.
 
-**Cost.** One more database write for each call. A connector without a token, from an operator or from 0.6.0, stands for any one attachment of its host.
+**Cost.** One more database write for each detach, and a wait of up to 5 s after `os-initialize_connection`. A connector without a token, from an operator or from 0.6.0, stands for any one attachment of its host.
 
 **Test.** `test_terminate_connection_ends_only_its_own_attachment` in `test_openstack_faults.py`.

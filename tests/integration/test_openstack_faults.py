@@ -14,7 +14,7 @@ from cinderclient.exceptions import ClientException
 import test_openstack
 from local_cluster import GIB, MIB, wait_until
 from nbd_io import connect_nbd
-from openstack_cloud import delete_resources, get_nbd_uri, wait_for_status
+from openstack_cloud import INSTANCE_ID, delete_resources, get_nbd_uri, wait_for_status
 from test_openstack import (create_volume_type, get_pool, get_settings, list_disk_names,
                             open_volume, retype_volume, verify_volume, write_random_data)
 
@@ -109,6 +109,19 @@ def test_terminate_connection_ends_only_its_own_attachment(cloud):
         cloud.cinder.volumes.terminate_connection(volume, connectors[0])
     assert cloud.show_disk(volume)["attachments"] == ["gateway-0"]
     cloud.cinder.volumes.terminate_connection(volume, connectors[1])
+    assert cloud.show_disk(volume)["attachments"] == []
+
+
+def test_no_host_stays_attached_after_its_attachment(cloud):
+    cloud.cluster.create("--metadata-servers", 1, "--gateways", 2)
+    cloud.start_cinder()
+    volume = cloud.create_volume()
+    attachment = cloud.attach_volume(volume)
+    with pytest.raises(ClientException):
+        cloud.cinder.attachments.update(attachment["id"], {"host": "gateway-1"})
+    cloud.cinder.attachments.create(volume.id, None, INSTANCE_ID)
+    cloud.cinder.volumes.initialize_connection(volume, {"host": "gateway-0"})
+    cloud.detach_volume(attachment)
     assert cloud.show_disk(volume)["attachments"] == []
 
 

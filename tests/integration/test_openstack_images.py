@@ -83,7 +83,9 @@ def test_download_uses_the_declared_format(cloud, host_file):
     external_images = [
         convert_data(cloud.directory, bytes(MIB), "qcow2", "-o", options) for options in
         [f"backing_file={host_file},backing_fmt=raw", f"data_file={host_file}"]]
+    truncated_image = convert_data(cloud.directory, os.urandom(2 * MIB), "qcow2")[:-MIB]
     for image, disk_format in [(descriptor, "vmdk"), (descriptor, "qcow2"), (qcow2_image, "ami"),
+                               (truncated_image, "qcow2"),
                                *((image, "qcow2") for image in external_images)]:
         wait_for_status(reimage_volume(cloud, volume, image, disk_format), "error")
     verify_volume(cloud, volume, data)

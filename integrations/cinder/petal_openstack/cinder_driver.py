@@ -1,7 +1,6 @@
 """The Cinder volume driver. A volume is the petal disk of the same name."""
 
 import contextlib
-import os
 import time
 import urllib.parse
 from collections.abc import Iterator
@@ -18,7 +17,7 @@ from oslo_service import loopingcall
 from petal_openstack.command import PetalCommand, PetalError
 from petal_openstack.connections import Connections
 from petal_openstack.disks import STAGED_PREFIX, Disks, count_descendant_copies
-from petal_openstack.images import download_raw_file, upload_raw_file
+from petal_openstack.images import download_image, upload_raw_file
 from petal_openstack.settings import DiskSettings, load_settings
 
 LOG = log.getLogger(__name__)
@@ -300,11 +299,10 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         """Replaces the disk by an imported one, so a failed import leaves it unchanged."""
         settings, staged_name = load_new_volume_settings(volume), STAGED_PREFIX + volume.name
         with self._replace_content(volume):
-            with image_utils.temporary_file() as path:
-                download_raw_file(context, image_service, image_id, path, volume.size)
-                os.truncate(path, volume.size * GIB)
-                self._petal.run("disk", "import", path, staged_name, "--raw",
+            with download_image(context, image_service, image_id, volume.size) as arguments:
+                self._petal.run("disk", "import", *arguments, staged_name,
                                 *settings.list_copy_options(), ignored_codes=["already_exists"])
+            self._petal.run("disk", "resize", staged_name, "--size", volume.size * GIB)
             self._set_limits(staged_name, settings)
             self._disks.replace_disk(volume.name)
 

@@ -1,10 +1,11 @@
-"""Converts between raw files and Glance images, in the format that the image's metadata names.
+"""Uploads and downloads Glance images, in the format that the image's metadata names.
 
 Cinder's upload_volume and fetch_to_raw let a file's first bytes choose its format. A guest controls
 those bytes, and a header can name any file of this host. So every qemu-img call here has `-f`.
 """
 
 import contextlib
+import os
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,7 +13,7 @@ from cinder import exception, utils
 from cinder.image import accelerator, format_inspector, image_utils
 from cinder.volume import throttling, volume_utils
 from oslo_config import cfg
-from oslo_utils import imageutils
+from oslo_utils import imageutils, units
 
 # Glance's disk formats, with their names in qemu-img.
 QEMU_FORMATS = {"raw": "raw", "iso": "raw", "ami": "raw", "qcow2": "qcow2", "vmdk": "vmdk",
@@ -29,12 +30,10 @@ def get_qemu_format(image_meta: Any) -> str:
     return QEMU_FORMATS[image_meta["disk_format"]]
 
 
-def convert_file(source: str, source_format: str, target: str, target_format: str,
-                 *options: str) -> None:
+def convert_raw_file(source: str, target: str, target_format: str, *options: str) -> None:
     with throttling.Throttle.get_default().subcommand(source, target) as throttle:
-        utils.execute(*throttle["prefix"], "qemu-img", "convert", "-f", source_format,
-                      "-O", target_format, *options, source, target,
-                      run_as_root=bool(throttle["prefix"]))
+        utils.execute(*throttle["prefix"], "qemu-img", "convert", "-f", "raw", "-O", target_format,
+                      *options, source, target, run_as_root=bool(throttle["prefix"]))
 
 
 def upload_raw_file(context: Any, image_service: Any, image_meta: Any, path: str,
@@ -46,7 +45,7 @@ def upload_raw_file(context: Any, image_service: Any, image_meta: Any, path: str
             # Without force_size, a VHD is rounded up to a disk geometry.
             options = {"qcow2": ["-c"] if cfg.CONF.image_compress_on_upload else [],
                        "vpc": ["-o", "force_size=on"]}.get(qemu_format, [])
-            convert_file(path, "raw", converted_path, qemu_format, *options)
+            convert_raw_file(path, converted_path, qemu_format, *options)
             path = converted_path
         if image_meta.get("container_format") == "compressed":
             accelerator.ImageAccel(path, path).compress_img(run_as_root=False)
@@ -56,15 +55,20 @@ def upload_raw_file(context: Any, image_service: Any, image_meta: Any, path: str
                                    volume_format=disk_format)
 
 
-def download_raw_file(context: Any, image_service: Any, image_id: str, path: str,
-                      max_size_gib: int) -> None:
+@contextlib.contextmanager
+def download_image(context: Any, image_service: Any, image_id: str,
+                   size_gib: int) -> Iterator[list[str]]:
+    """Yields the file and the format option for `disk import`, which refuses a truncated image."""
     image_meta = image_service.show(context, image_id)
     qemu_format = get_qemu_format(image_meta)
     image_utils.check_image_conversion_disable(image_meta["disk_format"], "raw", image_id)
-    with fetch_image(context, image_service, image_meta) as image_path:
-        image_utils.check_virtual_size(inspect_image(image_meta, image_path).virtual_size,
-                                       max_size_gib, image_id)
-        convert_file(image_path, qemu_format, path, "raw")
+    with fetch_image(context, image_service, image_meta) as path:
+        image_utils.check_virtual_size(inspect_image(image_meta, path).virtual_size, size_gib,
+                                       image_id)
+        if qemu_format == "raw":
+            # The size at the import determines the disk's slot count.
+            os.truncate(path, size_gib * units.Gi)
+        yield [path, "--raw" if qemu_format == "raw" else f"--format={qemu_format}"]
 
 
 @contextlib.contextmanager
