@@ -112,6 +112,28 @@ TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfEveryMemberHasRestarted)
   ExpectRecoveredDiskToWait("disk recover");
 }
 
+TEST_F(RecoveryWitnessTest, WatermarkOfTheStateRevealsImagesOfBothMembers) {
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->RestoreImage(node == left_ ? left_image : right_image);
+  }
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  simulation_.RunFor(10s);
+  const MetadataNode::Image state = cluster_.GetMetadataNodes()[0].SaveImage();
+  DestroyMetadata();
+  cluster_.GetMetadataNodes()[0].RestoreImage(state);
+  ExpectRecoveredDiskToWait("disk recover");
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(ReadDisk());
+}
+
 // The parameter is whether the owner's process exits before the recovery.
 class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
 
