@@ -42,13 +42,15 @@ StatusOr<pb::DiskRecord> MakeUnknownRecord(DiskId id, const DiskEvidence& eviden
   return record;
 }
 
-// A leader of 0.3.0 resizes a disk without updating its stored records.
+// A leader of 0.3.0 resizes a disk without updating its stored records. The record's size covers
+// the writes of earlier generations, unless a restore has been undone since.
 void ExtendToStoredData(GlobalState& state, const DiskEvidence& evidence, uint32_t slot_count,
                         pb::DiskRecord& record) {
   uint64_t end_block = 0;
   for (const auto& [index, replicas] : evidence.segments) {
     for (const StoredReplica& replica : replicas) {
-      if (replica.end_block == 0) continue;
+      if (replica.end_block == 0 || replica.progress.last.generation < record.generation())
+        continue;
       end_block =
           std::max(end_block, Geometry(slot_count).GetDiskBlock(index, replica.end_block - 1) + 1);
     }
