@@ -206,6 +206,8 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
   state.epoch = fence_epoch + 1;
   // The stores' last updates may belong to terms that the stale state lacks.
   state.terms.clear();
+  // Otherwise each store's new trusted_since would count as a rollback under an unproven leader.
+  state.unproven_epoch = 0;
   state.last_store_id = GetLastStoreId(state, stores);
   for (const auto& [id, store] : state.stores) {
     if (!stores.contains(store.record.uuid())) AbandonStore(state, store.record);

@@ -63,6 +63,27 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     GetMetadata(0).Start();
   }
 
+  // A copy of metadata-0 bypasses storage-0 on another machine, and fails with metadata-1 and
+  // storage-1. The original then starts again, on a machine that has not rebooted.
+  void ReturnFromAnotherMachine(bool reboots_gateway) {
+    GetGateway(0).SetProvesExits(true);
+    GetMetadata(0).Kill();
+    GetMetadata(2).Kill();
+    const SimulatedPaxosStorage first_machine = GetMetadata(0).GetStorage();
+    GetMetadata(0).PowerOff();
+    GetStorage(0).Kill();
+    GetMetadata(0).Start();
+    ASSERT_OK(WriteDisk());
+    reboots_gateway ? GetGateway(0).PowerOff() : GetGateway(0).Kill();
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+    cluster_.GetAgreementChecker().ForgetChosenValues();
+    GetMetadata(0).GetStorage() = first_machine;
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node != &GetMetadata(1) && node != &GetStorage(1)) node->Start();
+    }
+    simulation_.RunFor(10s);
+  }
+
   Status ListDisks() { return cluster_.CallAdmin("list_disks", "", 5s).status(); }
   Status Trust(const std::string& names) {
     return cluster_.CallAdmin("trust_servers", "names: [" + names + "]", 5s).status();
@@ -99,6 +120,37 @@ TEST_P(StateProofTest, TrustOverridesNoWitnessAndRecoveryKeepsEveryWrite) {
     ASSERT_OK(TrustServer(GetStorage(1)));
   }
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(StateProofTest, MemberThatHasRunOnAnotherMachineIsNotIntact) {
+  ASSERT_NO_FATAL_FAILURE(ReturnFromAnotherMachine(/*reboots_gateway=*/true));
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(GetGateway(0).ListDisks(), ::testing::IsEmpty());
+}
+
+TEST_P(StateProofTest, RestartedOwnerRevealsAMemberThatHasRunOnAnotherMachine) {
+  ASSERT_NO_FATAL_FAILURE(ReturnFromAnotherMachine(/*reboots_gateway=*/false));
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(StateProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
+  GetGateway(0).SetProvesExits(true);
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    if (node != &GetMetadata(1) && node != &GetStorage(1)) node->Start();
+  }
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(StateProofTest, StoresProveAStateThatWasRecoveredFromAnUnprovenOne) {
+  CyclePower({&GetMetadata(1), &GetStorage(0)});
+  DestroyMetadata(GetMetadata(0).SaveImage());
+  GetStorage(0).Start();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  CyclePower({&GetMetadata(1), &GetMetadata(2)});
+  ASSERT_OK(ListDisks());
 }
 
 TEST_P(StateProofTest, PowerLossWithoutOneMetadataServerNeedsNoOperator) {

@@ -38,12 +38,18 @@ class ProofTest : public Scenario {
   }
 };
 
-TEST_F(ProofTest, HostMemoryProvesARestartedMajority) {
+TEST_F(ProofTest, HostMemoryProvesARestartedMajorityUnlessAMemberHasMoved) {
   StartGroup(3);
   for (TestNode& node : group_->nodes) node.Crash();
   GetFollower(0).Start();
   GetFollower(1).Start();
-  EXPECT_TRUE(WaitForProvenLeader());
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_TRUE(group_->FindLeader()->log->IsProvenUnlessMoved());
+  Reboot(GetFollower(0));
+  GetFollower(0).Crash();
+  GetFollower(0).Start();
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_FALSE(group_->FindLeader()->log->IsProvenUnlessMoved());
 }
 
 TEST_F(ProofTest, RebootedMajorityWaitsForTheLastMember) {
@@ -104,7 +110,8 @@ TEST_F(ProofTest, ProofOfTheApplicationOutlivesItsLeader) {
   RunFor(1s);
   leader.Crash();
   leader.Start();
-  EXPECT_TRUE(WaitForProvenLeader());
+  RunFor(3s);
+  EXPECT_TRUE(group_->FindLeader()->log->IsProvenUnlessMoved());
 }
 
 TEST_F(ProofTest, PausedLeaderDoesNotVouchForAnOldImage) {

@@ -114,17 +114,29 @@ bool StateProof::IsWitness(const Session* session) const {
 
 // An unproven leader registers no new process of a gateway that has disks, so each of these has run
 // since the state was last proven.
-bool StateProof::HasOwnerWitness(const DiskState& disk) const {
+bool StateProof::HasOwnerWitness(const DiskState& disk, bool accepts_successors) const {
   const auto is_witness = [&](const std::string& gateway) {
-    return IsWitness(gateways_.FindSession(gateway, disk.record.id()));
+    return IsWitness(gateways_.FindSession(gateway, disk.record.id())) ||
+           (accepts_successors && gateways_.HasInheritedHistory(gateway));
   };
   return is_witness(disk.record.owner()) &&
          (disk.IsHandedOver() || std::ranges::all_of(disk.record.attachments(), is_witness));
 }
 
+bool StateProof::HasAllOwnerWitnesses(bool accepts_successors) const {
+  return std::all_of(context_.state.disks.begin(), context_.state.disks.end(),
+                     [&](const auto& entry) {
+                       const pb::DiskRecord& disk = entry.second.record;
+                       return (disk.owner().empty() && disk.attachments().empty()) ||
+                              HasOwnerWitness(entry.second, accepts_successors);
+                     });
+}
+
 std::set<std::string> StateProof::ListMissingServers() const {
   std::set<std::string> names;
   for (const auto& [id, store] : context_.state.stores) {
+    // A recovery has abandoned it, so it has seen no change of this history.
+    if (store.record.uuid().starts_with(kLostStorePrefix)) continue;
     // Its successor testifies instead, unless that may have joined after a lost change.
     const StoreId newest_id = *context_.state.server_stores.at(store.record.server()).rbegin();
     if (store.record.is_replaced() && IsWitnessStore(context_.state, newest_id)) continue;
@@ -170,22 +182,20 @@ bool StateProof::HasEnoughWitnesses() const {
   if (state.stores.empty() || !CheckNotContradicted().ok() || needs_term_record_) return false;
   const size_t missing_count = ListMissingServers().size();
   if (missing_count == 0) return true;
-  if (HasStoresAsBootWitnesses(state, log_)) {
-    const paxos::MemberStatus member = log_.ListMembers().front();
-    return !member.may_be_old_image || (member.follows_clean_stop && missing_count == 1);
-  }
+  if (missing_count > 1) return false;
+  if (HasStoresAsBootWitnesses(state, log_))
+    return log_.IsProvenUnlessMoved() || log_.ListMembers().front().follows_clean_stop;
+  // A member's copy on another host was unproven, so it could change only the disks of running
+  // owners, unless all storage servers but one have followed it.
+  if (log_.IsProvenUnlessMoved() && HasAllOwnerWitnesses(/*accepts_successors=*/true)) return true;
   // Each command is then on a server that has kept running. Writes may be on the missing one alone.
   const auto has_restarted = [&](const auto& entry) {
     return state.unproven_epoch != 0 && entry.second.record.incarnation() >= state.unproven_epoch;
   };
-  const auto lacks_witness = [&](const auto& entry) {
-    const pb::DiskRecord& disk = entry.second.record;
-    return (!disk.owner().empty() || !disk.attachments().empty()) && !HasOwnerWitness(entry.second);
-  };
-  return missing_count == 1 && state.feature_level >= kFeatureLevelV06 &&
-         log_.GetVoterCount() > 1 && CountWitnessServers(state) >= kMinRedundantWitnessCount &&
+  return state.feature_level >= kFeatureLevelV06 && log_.GetVoterCount() > 1 &&
+         CountWitnessServers(state) >= kMinRedundantWitnessCount &&
          std::none_of(state.stores.begin(), state.stores.end(), has_restarted) &&
-         std::none_of(state.disks.begin(), state.disks.end(), lacks_witness);
+         HasAllOwnerWitnesses(/*accepts_successors=*/false);
 }
 
 Status StateProof::TakeTrustedMembers(pb::AdminRequest& request) {

@@ -40,7 +40,10 @@ class StateProof {
   template <typename Session>
   bool IsWitness(const Session* session) const;
   // Returns whether the gateways that could have used `disk` in a lost history are witnesses.
-  bool HasOwnerWitness(const DiskState& disk) const;
+  // With `accepts_successors`, a new process counts if it knows what its predecessors have seen.
+  bool HasOwnerWitness(const DiskState& disk, bool accepts_successors = false) const;
+  // Returns HasOwnerWitness for all disks in use.
+  bool HasAllOwnerWitnesses(bool accepts_successors) const;
   // The servers with a store that is no witness.
   std::set<std::string> ListMissingServers() const;
   // The running nodes that know of changes which the state lacks.
