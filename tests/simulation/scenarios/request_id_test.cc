@@ -54,7 +54,7 @@ TEST_F(RequestIdTest, DeletionKeepsANewerDiskAfterAChangeOfLeaderAndARecovery) {
   ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
   ASSERT_OK(CallWithKey("delete_disk", "name: 'other'"));
   cluster_.FindLeader()->Kill();
-  ASSERT_OK(CallWithKey("create_disk", creation, kKey + 1));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", creation));
   RecoverAndRepeat("delete_disk", "name: 'other'");
   ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
 }

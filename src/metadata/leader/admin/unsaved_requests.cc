@@ -88,10 +88,9 @@ BackupNeed UnsavedRequests::GetBackupNeed(const pb::AdminRequest& request) const
     if (std::ranges::any_of(entries_, destroys_target))
       return request.has_attach_disk() ? BackupNeed::kPreferred : BackupNeed::kRequired;
   }
-  // An earlier leader's requests are unknown.
-  const bool has_unknown_requests = !saved_keys_ && !state_.idempotency_keys.empty();
-  return has_unknown_requests && request.has_request_id() ? BackupNeed::kPreferred
-                                                          : BackupNeed::kNone;
+  if (saved_keys_ || !has_earlier_requests_) return BackupNeed::kNone;
+  return request.has_request_id() || !request.has_attach_disk() ? BackupNeed::kPreferred
+                                                                : BackupNeed::kNone;
 }
 
 }  // namespace petal

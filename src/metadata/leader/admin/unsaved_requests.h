@@ -39,6 +39,8 @@ class UnsavedRequests {
   bool IsUnsaved(const Entry& entry) const;
 
   const GlobalState& state_;
+  // An earlier leader has applied requests, which are not in `entries_`.
+  const bool has_earlier_requests_ = !state_.idempotency_keys.empty();
   std::deque<Entry> entries_;
   // Absent until this leader's first backup.
   std::optional<absl::flat_hash_set<uint64_t>> saved_keys_;
