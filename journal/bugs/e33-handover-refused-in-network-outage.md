@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** None yet.
+**Test.** The expected failure `HandoverBugTest.KnownBugUnreachableServersPreventAHandover`.

@@ -6,6 +6,6 @@
 
 **Cause.** Without the superblock, an unreadable leaf counts as a temporary error. The store refuses writes once 4,096 are pending, but passes its tests.
 
-**Tried.** A simulated drive that reads zeros after a restart did not show the wait.
+**Tried.** No fix yet. A simulated drive that returns zeros for every read does not show the wait; an erased one does.
 
-**Test.** None yet.
+**Test.** The expected failure `PagedIndexBugTest.KnownBugErasedDeviceStallsWrites`.

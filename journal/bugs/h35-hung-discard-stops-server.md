@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** None yet.
+**Test.** The expected failure `test_hung_discard_stops_no_other_device`. It needs loop devices and Linux 6.15.

@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** None yet.
+**Test.** The expected failure `SparseLeafBugTest.KnownBugLostLeafBelowManySnapshotsIsRestoredBlockByBlock`. It shows the slow restoration, but not the bypass, because the simulator has no CPU time.

@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** None yet.
+**Test.** The expected failure `test_handover_message_excludes_the_payload_of_waiting_writes`. It checks the size of the message, because the stall depends on timing and the failure needs 2 GiB.

@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** None yet.
+**Test.** The expected failure `test_add_device_reopens_a_device_that_stalled_during_the_start`.
