@@ -84,7 +84,12 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
   }
   SegmentConfig config = Decode(change.config());
   if (OmitsAcknowledgedWrites(*segment, config)) return false;
-  if (config.generation != disk.record.generation() || !config.HasOtherCurrentReplica(0))
+  // See PlanTailMember. The view of such a config names no owner, and admits no write.
+  const bool precedes_takeover = state.feature_level >= kFeatureLevelV07 &&
+                                 segment->proposal != 0 &&
+                                 config.generation == segment->config.generation;
+  if ((config.generation != disk.record.generation() && !precedes_takeover) ||
+      !config.HasOtherCurrentReplica(0))
     return false;
   for (const ReplicaEntry& entry : config.replicas) {
     // A state that rests on what a store reported does not outlive that store's boot.

@@ -67,6 +67,17 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
 
 }  // namespace
 
+Task<Status> SkipAndReplayTail(Replica& replica, RepairSource source, Version run_start,
+                               Version target) {
+  if (replica.GetProgress().last >= run_start)
+    co_return absl::FailedPreconditionError("this replica has already reached run_start");
+  if (!replica.GetStore().GetBlocks().HasSpaceForReplica(replica.GetId()))
+    co_return absl::ResourceExhaustedError("the device has no space for another replica");
+  MarkCovered("repair.tail_copy");
+  replica.SkipTo(run_start);
+  co_return co_await ReplayTail(replica, std::move(source), target);
+}
+
 Task<Status> ReplayTail(Replica& replica, RepairSource source, Version target) {
   pb::Request request;
   pb::ListTail& list = *request.mutable_list_tail();

@@ -485,11 +485,14 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
     earlier.push_back({{replica.store(), replica.address()}, Decode(replica.last())});
   }
   Merger merger(*this, source, RepairUrgency::kBlocking);
-  Task<Status> catch_up = !salvaged.empty() ? SalvageBlocks(*this, salvaged, given_up_indexes)
-                          : request.has_owner_watermark() ? DeferMerge(request)
-                          : request.is_sync()             ? SyncUnderSeal(*this, source)
-                          : request.is_merge()            ? merger.Merge(target, earlier)
-                                                          : ReplayTail(*this, source, target);
+  Task<Status> catch_up =
+      !salvaged.empty()               ? SalvageBlocks(*this, salvaged, given_up_indexes)
+      : request.has_owner_watermark() ? DeferMerge(request)
+      : request.is_sync()             ? SyncUnderSeal(*this, source)
+      : request.is_merge()            ? merger.Merge(target, earlier)
+      : request.has_run_start()
+          ? SkipAndReplayTail(*this, source, Decode(request.run_start()), target)
+          : ReplayTail(*this, source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));

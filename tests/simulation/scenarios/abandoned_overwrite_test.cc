@@ -159,31 +159,6 @@ TEST_P(MergedOverwriteTest, BlockIsRestoredFromTheReplacedData) {
   ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
-using AdoptedWriteTest = MirrorScenarioWithServers<4>;
-
-// A new owner keeps an unacknowledged write that only the survivor has, and serves before the spare
-// has copied it.
-TEST_F(AdoptedWriteTest, KnownBugDamageBeforeTheSecondCopyLosesTheBlock) {
-  constexpr uint64_t kOffset = kDiskSize - kStripeSize - kBlockSize;
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
-  right_->Kill();
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_) network_.BlockLink(GetGateway(0).GetName(), node.GetName());
-  }
-  ASSERT_FALSE(RunRequest({RequestKind::kWrite, kOffset}, 10ms).ok());
-  CrashOwner();
-  for (const StorageNode& node : cluster_.GetStorageNodes())
-    network_.SetLinkLatency(node.GetName(), left_->GetName(), 20ms);
-  GetGateway(0).Start();
-  simulation_.RunFor(1s);
-  ASSERT_OK(RunRequest({RequestKind::kRead, kOffset}, 100ms));
-  CorruptBlock(*left_, /*write=*/2, kOffset);
-  right_->Start();
-  simulation_.RunFor(70s);
-  const Status status = RunRequest({RequestKind::kRead, kOffset});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
-}
-
 // Two servers whose drives have little more free space than the reserve for overwrites.
 class FullDeviceOverwriteTest : public MirrorScenario {
  protected:

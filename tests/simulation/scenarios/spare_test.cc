@@ -345,6 +345,9 @@ TEST_F(HeldSpareTest, SpareOfALostOwnerCopiesOnlyAfterTheHold) {
   FailRack();
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(WriteDisk(1));
+  // The takeover has copied only the last writes of the lost owner.
+  EXPECT_FALSE(HasReached("repair.delta") || HasReached("repair.full_copy"));
+  GetCoverageCounts().erase("repair.fetch");
   ExpectCopiesOnlyAfterTheHold();
 }
 
