@@ -1,9 +1,7 @@
 #include "metadata/rules/replica_set.h"
 
 namespace petal {
-namespace {
 
-// Returns whether a current replica of `config` may need a block of the replica on `id`.
 bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId id) {
   const auto may_need_block = [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() && entry.store != id &&
@@ -13,8 +11,6 @@ bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, Sto
   return !store.is_given_up &&
          (store.has_conflict || std::ranges::any_of(config.replicas, may_need_block));
 }
-
-}  // namespace
 
 bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config) {
   return CountServers(facts, config, &ReplicaEntry::IsCurrent) >= 2;

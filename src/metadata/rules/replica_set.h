@@ -22,6 +22,9 @@ size_t CountServers(const SegmentFacts& facts, const SegmentConfig& config, Pred
   return servers.size();
 }
 
+// Returns whether a current replica of `config` may need a block of the replica on `id`.
+bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId id);
+
 bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config);
 
 // Returns the number of servers that are known to run a current replica of `config`. A replica

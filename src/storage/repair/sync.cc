@@ -71,6 +71,9 @@ class DeltaCopier final : public SyncCopier {
     if (advances_cursor_) SetDeltaCursor(end);
   }
   Task<Status> CopyMissedBlocks();
+  // As ListMissed. If the change log of the source is too short, it changes to a current replica
+  // with a sufficient one.
+  Task<StatusOr<pb::MissedBlocks>> ChooseSource(Gap gap, Version run_start);
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
   Task<Status> UpdateCopiedBlocks();
   bool MayStoreDeltaCursor() const;
@@ -192,13 +195,30 @@ Task<Status> DeltaCopier::CloseGap() {
   co_return co_await CloseReplicaGap(replica_);
 }
 
+Task<StatusOr<pb::MissedBlocks>> DeltaCopier::ChooseSource(Gap gap, Version run_start) {
+  PETAL_CO_ASSIGN_OR_RETURN(pb::MissedBlocks missed,
+                            co_await ListMissed(gap, run_start, std::nullopt));
+  // The leader chooses the source of a catch-up, and a new replica copies everything anyway.
+  if (!missed.needs_full_copy() || urgency_ == RepairUrgency::kBlocking || gap.StartedEmpty())
+    co_return missed;
+  const RepairSource first_source = source_;
+  const std::vector<RepairSource> sources = ListCurrentReplicas(replica_.GetView());
+  for (const RepairSource& source : sources) {
+    if (source.store == first_source.store) continue;
+    source_ = source;
+    StatusOr<pb::MissedBlocks> other = co_await ListMissed(gap, run_start, std::nullopt);
+    if (other.ok() && !other->needs_full_copy()) co_return other;
+  }
+  source_ = first_source;
+  co_return missed;
+}
+
 // Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.
 Task<Status> DeltaCopier::CopyMissedBlocks() {
   const Version run_start = replica_.GetProgress().run_start;
   const Gap gap = *replica_.GetProgress().gap;
   if (gap.watermark == run_start) co_return absl::OkStatus();
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
-                            co_await ListMissed(gap, run_start, std::nullopt));
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ChooseSource(gap, run_start));
 
   const Version from = Decode(missed.from());
   const bool is_log_trimmed = missed.needs_full_copy() || replica_.GetProgress().horizon > from;

@@ -75,7 +75,7 @@ bool ServerMaintenance::HasOtherCopy(SegmentId id, ServerId server) const {
     const StoreFacts store = monitor_.GetFacts(entry.store, id);
     return store.server != server && store.incarnation == entry.incarnation &&
            store.liveness == Liveness::kUp && !store.MustLeave() &&
-           !AwaitsMaintenanceStop(state, entry.store);
+           state.GetServerOf(entry.store).maintenance_epoch() == 0;
   });
 }
 
