@@ -208,6 +208,12 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   } else if (request.has_fence_epoch() || request.has_list_inventory()) {
     if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
     status = co_await ListInventory(records, *result.mutable_inventory());
+  } else if (request.has_drop_replicas()) {
+    if (records.store.GetIncarnation() != 0) {
+      co_return responder.SendStatus(absl::FailedPreconditionError("the device is not fenced"));
+    }
+    for (const pb::SegmentId& id : request.drop_replicas().ids())
+      records.store.DeleteReplica(Decode(id));
   } else {
     // An update that concerned none of its disks is otherwise recorded lazily.
     records.store.GetProperties().Save();

@@ -12,6 +12,7 @@
 #include "metadata/rules/store_relation.h"
 #include "metadata/state_snapshot.h"
 #include "paxos/forced_group.h"
+#include "protocol/conversions.h"
 #include "protocol/leader_finder.h"
 #include "protocol/view_signer.h"
 
@@ -158,6 +159,48 @@ Task<Status> WaitForGateways(EventLoop& loop, const StoreSurvey& survey,
       JoinDescriptions({gateways.begin(), gateways.end()})));
 }
 
+// Returns the replicas of `store` that the rebuilt `state` omits, because another history has
+// replaced them. Their versions could pass for current ones once the store rejoins the segment.
+pb::RecoveryRequest::Segments ListSupersededReplicas(const GlobalState& state,
+                                                     const SurveyedStore& store) {
+  pb::RecoveryRequest::Segments segments;
+  const StoreId store_id = state.store_ids.at(store.description.uuid());
+  if (state.stores.at(store_id).record.was_recovered_whole()) return segments;
+  for (const pb::StoreInventory::Replica& replica : store.inventory.replicas()) {
+    const SegmentId id = Decode(replica.segment());
+    const SegmentRecord* segment = state.FindSegment(id);
+    if (segment != nullptr && segment->config.FindReplica(store_id) == nullptr &&
+        state.absent_replicas.FindEntry(store_id, id) == nullptr) {
+      *segments.add_ids() = replica.segment();
+    }
+  }
+  return segments;
+}
+
+Status CheckReplicasCanBeDropped(const GlobalState& state, const SurveyedStores& stores) {
+  for (const auto& [uuid, store] : stores) {
+    if (store.max_feature_level < kFeatureLevelV07 &&
+        !ListSupersededReplicas(state, store).ids().empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} has replicas of a superseded history, which its release cannot delete "
+                      "safely; upgrade that server",
+                      store.GetName()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> DropSupersededReplicas(StoreSurvey& survey, const GlobalState& state,
+                                    const SurveyedStores& stores) {
+  PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(state, stores));
+  for (const auto& [uuid, store] : stores) {
+    pb::RecoveryRequest::Segments segments = ListSupersededReplicas(state, store);
+    if (segments.ids().empty()) continue;
+    PETAL_CO_RETURN_IF_ERROR(co_await survey.DropReplicas(store, std::move(segments)));
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& network,
@@ -187,6 +230,7 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   // Finds the reasons for a refusal while the stores still serve.
   PETAL_CO_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
   PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
+  PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(copy, stores));
   if (!options.accepts_data_loss) {
     const std::set<std::string> gateways = ListWitnessGateways(copy, stores);
     const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
@@ -196,6 +240,7 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();
   if (status.ok()) status = rebuild_state(state);
+  if (status.ok()) status = co_await DropSupersededReplicas(survey, state, stores);
   if (!status.ok()) {
     co_return Status(status.code(),
                      GetMessage(status) + "; disks wait until this command is run again");
