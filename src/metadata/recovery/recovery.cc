@@ -122,23 +122,29 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
   }
 }
 
-// If every store of a segment has restarted, only a gateway can reveal that all are old images.
-std::set<std::string> ListWitnessGateways(const GlobalState& state, const SurveyedStores& stores) {
-  std::set<StoreId> restarted_stores;
+// A restarted store may be an image from before it continued a segment alone, and any gateway may
+// have attached the disk since. `state` was rebuilt from `stale_state` and `stores`.
+std::set<std::string> ListWitnessGateways(const GlobalState& stale_state, const GlobalState& state,
+                                          const SurveyedStores& stores) {
+  std::set<DiskId> disk_ids;
   for (const auto& [uuid, store] : stores) {
-    const auto id = state.store_ids.find(uuid);
-    if (id != state.store_ids.end() && !store.description.earlier_boots().empty())
-      restarted_stores.insert(id->second);
+    if (!store.description.earlier_boots().empty()) disk_ids.merge(store.ListStoredDisks());
   }
-  const auto has_only_restarted_stores = [&](const SegmentRecord& segment) {
-    return std::ranges::all_of(segment.config.replicas, [&](const ReplicaEntry& entry) {
-      return !entry.IsInWriteSet() || restarted_stores.contains(entry.store);
-    });
-  };
+  std::erase_if(disk_ids, [&](DiskId id) { return !state.disks.contains(id); });
   std::set<std::string> gateways;
-  for (const auto& [id, disk] : state.disks) {
-    if (std::ranges::any_of(disk.segments, has_only_restarted_stores))
-      gateways.insert(disk.record.attachments().begin(), disk.record.attachments().end());
+  if (disk_ids.empty()) return gateways;
+  for (const auto& [name, gateway] : stale_state.gateways) {
+    if (!gateway.uri_template().empty()) gateways.insert(name);
+  }
+  for (const DiskId id : disk_ids) {
+    const pb::DiskRecord& record = state.disks.at(id).record;
+    gateways.insert(record.attachments().begin(), record.attachments().end());
+    // A state that knows of the last gateway lists it, unless it has been gone for a day.
+    const DiskState* stale_disk = stale_state.FindDisk(id);
+    if (!record.last_gateway().empty() &&
+        (stale_disk == nullptr || stale_disk->record.last_gateway() != record.last_gateway())) {
+      gateways.insert(record.last_gateway());
+    }
   }
   return gateways;
 }
@@ -232,7 +238,7 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
   PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(copy, stores));
   if (!options.accepts_data_loss) {
-    const std::set<std::string> gateways = ListWitnessGateways(copy, stores);
+    const std::set<std::string> gateways = ListWitnessGateways(state, copy, stores);
     const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
     PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
   }

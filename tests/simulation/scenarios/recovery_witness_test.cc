@@ -156,6 +156,35 @@ TEST_P(InheritedWriteTest, OwnerThatHasOnlyReadRevealsImagesOfBothMembers) {
 
 INSTANTIATE_TEST_SUITE_P(Owners, InheritedWriteTest, testing::Bool());
 
+// The parameter is the gateway that attaches the disk after the image. Only gateway-0 has had it.
+class StoppedGatewayTest : public RecoveryWitnessTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StoppedGatewayTest, RecoveryWaitsForAGatewayThatNoDeviceNamesAsAttached) {
+  GatewayNode& gateway = GetGateway(GetParam());
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  // The backup then lists the gateways.
+  if (GetParam() != 0) simulation_.RunFor(21s);
+  StopCleanly(*left_);
+  const StorageNode::Image image = left_->SaveImage();
+  StopCleanly(*right_);
+  left_->Start();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: '" + gateway.GetName() + "'"));
+  ASSERT_OK(cluster_.RunRequest(gateway, "disk", kWriteFirstBlock));
+  gateway.Kill();
+  DestroyMetadata();
+  left_->PowerOff();
+  left_->RestoreImage(image);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_THAT(GetMessage(RecoverAndStart()),
+              HasSubstr("only " + gateway.GetName() + " can confirm"));
+  gateway.Start();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("disk recover")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, StoppedGatewayTest, testing::Values(0, 1));
+
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/false));
   CrashOwner();

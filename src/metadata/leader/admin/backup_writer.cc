@@ -20,7 +20,10 @@ constexpr Duration kIntervalPerByte = 20us;
 
 // A change of this value starts a backup after the minimum interval.
 auto SummarizeDirectory(const GlobalState& state) {
-  return std::tuple(state.last_store_id, state.stores.size(), state.last_disk_id,
+  // A recovery waits for the gateways as witnesses, but for no library client.
+  const auto gateway_count = std::ranges::count_if(
+      state.gateways, [](const auto& entry) { return !entry.second.uri_template().empty(); });
+  return std::tuple(gateway_count, state.last_store_id, state.stores.size(), state.last_disk_id,
                     state.disks.size(), state.revoked_serials.size(),
                     state.absent_replicas.GetConflicts().size());
 }
