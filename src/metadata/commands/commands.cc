@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "metadata/commands/clone_commands.h"
@@ -214,6 +215,14 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
   }
 }
 
+// Returns the key of the snapshot that a valid `request` deletes. It must outlive the snapshot, or
+// a repetition would create another one.
+std::optional<uint64_t> FindCreationKey(const GlobalState& state, const pb::AdminRequest& request) {
+  if (!request.has_delete_snapshot() || state.feature_level < kFeatureLevelV07) return std::nullopt;
+  const pb::AdminRequest::DeleteSnapshot& deletion = request.delete_snapshot();
+  return state.FindDisk(deletion.disk())->FindSnapshot(deletion.snapshot())->idempotency_key();
+}
+
 }  // namespace
 
 pb::Command MakeAdminCommand(const pb::AdminRequest& request) {
@@ -235,8 +244,10 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
   if (state.HasSeenKey(key)) return Mutation();
   PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));
   if (!mutation) return mutation;
-  return Mutation([key, mutation = std::move(mutation)](GlobalState& target) {
+  const std::optional<uint64_t> creation_key = FindCreationKey(state, command.request());
+  return Mutation([key, creation_key, mutation = std::move(mutation)](GlobalState& target) {
     mutation(target);
+    if (creation_key && !target.HasSeenKey(*creation_key)) target.RememberKey(*creation_key);
     target.RememberKey(key);
   });
 }

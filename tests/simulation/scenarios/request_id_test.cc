@@ -85,5 +85,12 @@ TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterARename) {
   EXPECT_EQ(ShowDisk().snapshots_size(), 1);
 }
 
+TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterADeletion) {
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot, kKey, /*has_request_id=*/false));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", kSnapshot));
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot));
+  EXPECT_EQ(ShowDisk().snapshots_size(), 0);
+}
+
 }  // namespace
 }  // namespace petal
