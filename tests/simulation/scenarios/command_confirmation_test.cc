@@ -38,5 +38,20 @@ TEST_F(CommandConfirmationTest, KnownBugCommandBeforeAnOutageIsDetectedHasOneRec
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ShowRenamedDisk(), absl::OkStatus()), "unknown disk");
 }
 
+class HungServerConfirmationTest : public RecoveryScenario {
+ protected:
+  HungServerConfirmationTest()
+      : RecoveryScenario({.storage_count = 3, .min_drive_count = 4, .max_drive_count = 4},
+                         /*slot_count=*/2) {}
+};
+
+TEST_F(HungServerConfirmationTest, BackupWaitsForNoDeviceThatIsDown) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  const StorageNode& home = *ListReplicas("current").front();
+  for (SimulatedDrive* drive : home.GetDrives()) drive->SetHung(true);
+  simulation_.RunFor(40s);
+  ASSERT_OK(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'renamed'", 1s));
+}
+
 }  // namespace
 }  // namespace petal

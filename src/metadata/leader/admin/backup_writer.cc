@@ -38,8 +38,9 @@ size_t CountConnectedServers(const ServerSessions& servers) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
-    : context_(context), servers_(servers) {
+BackupWriter::BackupWriter(LeaderContext& context, const StoreMonitor& monitor,
+                           ServerSessions& servers)
+    : context_(context), monitor_(monitor), servers_(servers) {
   tasks_.Spawn(RunBackups());
 }
 
@@ -125,7 +126,7 @@ StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,
   for (const auto& [id, store] : context_.state.stores) {
     const ServerId server = store.record.server();
     if (tried_stores.contains(id) || used_servers.contains(server) || store.record.is_expelled() ||
-        servers_.FindSession(id) == nullptr) {
+        servers_.FindSession(id) == nullptr || monitor_.IsDown(id)) {
       continue;
     }
     const auto shares_rack = [&](ServerId other) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "metadata/leader/admin/unsaved_requests.h"
+#include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/sessions/server_sessions.h"
 #include "runtime/semaphore.h"
 
@@ -13,7 +14,7 @@ namespace petal {
 // Keeps a recent backup of the global state on stores in several racks.
 class BackupWriter {
  public:
-  BackupWriter(LeaderContext& context, ServerSessions& servers);
+  BackupWriter(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers);
 
   // Yields whether a store has made a backup durable that contains the present state.
   Future<bool> RequestBackup();
@@ -33,6 +34,7 @@ class BackupWriter {
                       const std::set<ServerId>& used_servers) const;
 
   LeaderContext& context_;
+  const StoreMonitor& monitor_;
   ServerSessions& servers_;
   Epoch saved_epoch_ = 0;
   UnsavedRequests unsaved_requests_{context_.state};
