@@ -82,6 +82,8 @@ constexpr RecoveredFields kRecoveredFields[] = {
     {"GatewayRecord", "instance earlier_instances uri_template shard_count", Source::kStaleState,
      "An instance that contradicts a disk's record is cleared. The registration renews them."},
 
+    {"DiskRecord", "last_gateway", Source::kDevices,
+     "From the newest record. It only adds a gateway that a recovery waits for."},
     {"DiskRecord",
      "id name size_bytes attachments attachment_records snapshots head_layer recovery_generation "
      "parent flatten restore limits copy_count",
