@@ -10,6 +10,7 @@ from disk_content import attach_temporarily, hash_content, hash_disk, open_disk
 from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, wait_until
 from metrics import sum_metric
 from nbd_io import BLOCK_SIZE, PATTERN_LENGTH, has_pattern, write_pattern
+from test_problems import wait_for_problem
 from test_rollback import (create_overwritten_disk, fill_every_device, remove_limit,
                            start_slow_restore)
 from test_scrub import damage_blocks
@@ -89,7 +90,7 @@ def test_block_that_is_lost_after_its_overwrite_does_not_lock_the_disk(cluster, 
                "the first chunk is written")
     process.kill()
     process.wait()
-    wait_until(lambda: list_unfinished_restores(cluster) == ["vm"], "the status has the problem")
+    assert wait_for_problem(cluster, "restore_unfinished")["disk"] == "vm"
     remove_limit(cluster, "vm")
     lose_block(cluster, OLD_CONTENT, LOST_OFFSET)
     undo = "vm@" + cluster.run_json("disk", "show", "vm")["undo_snapshot"]
