@@ -14,6 +14,13 @@ disks of running owners, until all storage servers but one had followed it. So a
 A restarted gateway counts as an owner if its instance lock shows that its machine has not rebooted, since its last update is then the newest that it has seen.
 That keeps the case of killed processes without an operator, also if one metadata server and one storage server stay away.
 
+A second round of testing found two faults in that rule:
+
+- A killed `disk import` owned a disk and never returned, so the whole cluster waited for an operator. Library clients are no longer awaited.
+  In exchange, a leader that may be a copy changes no config of their disks. `status` names the missing owners.
+- Storage servers that had followed the copy kept no trace of it, since a term enters the history only with its first command. With two servers,
+  the copy could then attach a disk and write it on one of them. Two servers now record a new epoch before they prove a state without a matched majority.
+
 The first start after `metadata recover` on the same host stays proven, since the operator has just chosen that directory. The devices that a recovery has abandoned are not awaited.
 
 **Rejected.** Recording a machine ID, so that only a moved member waits. Cloned machines and containers share or lack one, and the copy would then pass as a reboot.
@@ -23,6 +30,17 @@ The first start after `metadata recover` on the same host stays proven, since th
 - A metadata server's process restarts while another is down, or a sole one's restarts, and two storage servers are missing.
 - The same with one storage server missing, and the gateway of an attached disk down or rebooted. A sole member with three storage servers needs no gateway.
 
+While a rebooted member leaves the state unproven, a library client's requests wait if they need a bypass.
+
 After any restart, commands wait for about one heartbeat.
 
-**Tests.** The three `StateProofTest` cases with `AnotherMachine` or `KilledProcesses` in their names.
+**Tests.** The three `StateProofTest` cases with `AnotherMachine` or `KilledProcesses` in their names, `KilledLibraryClientIsNotAwaited`,
+`StatusNamesAMissingOwner` and `TwoServerProofTest`.
+
+**Still open.** Of two storage servers, one is down while an operator trusts the moved member. The copy then writes, on the other server, a disk
+that was detached or belonged to a library client. If that server and every other node that knows of it fail or reboot, the original proves its state with the first server
+and serves old data, until one of them returns. The test is `KnownBugTrustOnAnotherMachineLeavesNoWitness`.
+
+No returning node has a trace, so this equals the restart without one server that [must need no operator](../../docs/promises.md).
+Requiring both storage servers would break that promise for a sole member, and refusing the trust would leave a lost server without a remedy.
+Erase the original directory of a member that has moved.

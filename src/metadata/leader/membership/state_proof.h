@@ -36,14 +36,22 @@ class StateProof {
  private:
   Task<> RunChecks();
   Task<> RecordTerm();
+  // Yields whether two storage servers, or the only one, have recorded an epoch of this round. If a
+  // member is a copy, all servers but one then refute its original.
+  Task<bool> RecordProof();
   void PingSession(const std::shared_ptr<Channel>& channel);
   template <typename Session>
   bool IsWitness(const Session* session) const;
   // Returns whether the gateways that could have used `disk` in a lost history are witnesses.
-  // With `accepts_successors`, a new process counts if it knows what its predecessors have seen.
-  bool HasOwnerWitness(const DiskState& disk, bool accepts_successors = false) const;
-  // Returns HasOwnerWitness for all disks in use.
-  bool HasAllOwnerWitnesses(bool accepts_successors) const;
+  bool HasOwnerWitness(const DiskState& disk) const;
+  // Returns whether the configs of `disk` may change while the log is unproven.
+  bool MayReconfigureDisk(const DiskState& disk) const;
+  // The gateways for which HasOwnerWitness fails on a disk in use. `is_matched` means that only a
+  // member's copy can have made a lost change. Library clients are then omitted, and a new process
+  // counts if it knows what its predecessors have seen.
+  std::set<std::string> ListMissingOwners(bool is_matched) const;
+  // Returns whether each command is on two storage servers, and none has restarted while unproven.
+  bool HasRedundantRunningServers() const;
   // The servers with a store that is no witness.
   std::set<std::string> ListMissingServers() const;
   // The running nodes that know of changes which the state lacks.
@@ -63,6 +71,8 @@ class StateProof {
   bool needs_term_record_;
   // The fields below belong to this round.
   uint64_t round_ = 0;
+  // Whether RecordProof has committed its command.
+  bool has_proof_command_ = false;
   // Whether each pinged session has answered.
   std::map<std::shared_ptr<Channel>, std::shared_ptr<bool>> answers_;
   std::set<std::string> trusted_members_;
