@@ -188,6 +188,23 @@ TEST_P(StateProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_P(StateProofTest, MembersThatReturnWithTheirLatestDataAreNoOldImages) {
+  StopMetadata();
+  std::vector<SimulatedPaxosStorage> first_machines;
+  for (MetadataNode& node : cluster_.GetMetadataNodes())
+    first_machines.push_back(node.GetStorage());
+  CyclePower({});
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000"));
+  StopMetadata();
+  for (size_t index = 0; index < first_machines.size(); ++index) {
+    first_machines[index].RestoreImage(GetMetadata(index).GetStorage().CopyImage());
+    GetMetadata(index).GetStorage() = first_machines[index];
+  }
+  StartMetadata();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_P(StateProofTest, KilledLibraryClientIsNotAwaited) {
   ASSERT_NE(AttachToLibraryClient(), nullptr);
   GetGateway(0).SetProvesExits(true);
