@@ -20,6 +20,10 @@ Keeping the position in the gateway was rejected: a gateway can miss the recover
 
 One more command for each change of owner during a flatten.
 
+## Still open
+
+An independent tester (a model) of this fix found that the flatten makes no progress if both gateways read without a pause (clones-3): each owner releases the disk before its first stripe ends.
+
 ## Test
 
 `FlattenTest.SharedDiskKeepsThePositionOfEachOwner`.
