@@ -25,7 +25,7 @@ The first start after `metadata recover` on the same host stays proven, since th
 
 **Rejected.** Recording a machine ID, so that only a moved member waits. Cloned machines and containers share or lack one, and the copy would then pass as a reboot.
 
-**Cost.** These cases now wait for a missing node or for `server trust`, while disks with running owners continue:
+**Cost.** These cases now wait for a missing node or for `server trust`, while disks with running owners continue, except as listed below:
 
 - A metadata server's process restarts while another is down, or a sole one's restarts, and two storage servers are missing.
 - The same with one storage server missing, and the gateway of an attached disk down or rebooted. A sole member with three storage servers needs no gateway.
@@ -44,3 +44,11 @@ and serves old data, until one of them returns. The test is `KnownBugTrustOnAnot
 No returning node has a trace, so this equals the restart without one server that [must need no operator](../../docs/promises.md).
 Requiring both storage servers would break that promise for a sole member, and refusing the trust would leave a lost server without a remedy.
 Erase the original directory of a member that has moved.
+
+The same tester found two waits that this fix has added, and that are also open:
+
+- A sole member's process restarts, and only one of three or more storage servers is up. It bypasses no server, even for a running owner, until two have recorded its term.
+  Exempting a matched member was considered, but an image of an earlier clean stop would then pass without the only server that has the writes.
+  The member would have to remember whether a start since that stop is recorded. The test is `KnownBugRunningOwnerWaitsForASecondStorageServer`.
+- A gateway starts more than 16 times while it cannot register. Its instance lock then no longer lists the registered instance, so it counts as rebooted.
+  A longer list only moves the limit; the lock would have to mark the instances that have registered. The test is `test_gateway_restart_loop_keeps_the_proof`.

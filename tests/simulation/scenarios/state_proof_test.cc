@@ -388,6 +388,20 @@ TEST_P(SoleMemberProofTest, StartAfterACleanStopWaitsForASecondStorageServer) {
   ASSERT_OK(ListDisks());
 }
 
+TEST_P(SoleMemberProofTest, KnownBugRunningOwnerWaitsForASecondStorageServer) {
+  ASSERT_OK(cluster_.CallAdmin("set_disk", "name: 'disk' copy_count: 3"));
+  simulation_.RunFor(30s);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  GetMetadata(0).Kill();
+  GetStorage(1).Kill();
+  GetStorage(2).Kill();
+  GetMetadata(0).Start();
+  const bool is_written = WriteDisk().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  GetStorage(1).Start();
+  ASSERT_OK(WriteDisk());
+}
+
 TEST_P(SoleMemberProofTest, DeviceThatWasReplacedBeforeThePowerLossIsNotAwaited) {
   GetStorage(1).Kill();
   GetStorage(0).Kill();

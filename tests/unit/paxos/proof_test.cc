@@ -108,6 +108,9 @@ TEST_F(ProofTest, ProofOfTheApplicationOutlivesItsLeader) {
   TestNode& leader = *group_->FindLeader();
   leader.log->MarkProven();
   RunFor(1s);
+  leader.log->TransferLeadership();
+  EXPECT_TRUE(WaitForProvenLeader());
+  EXPECT_NE(group_->FindLeader(), &leader);
   leader.Crash();
   leader.Start();
   RunFor(3s);
