@@ -6,6 +6,8 @@ Whiteouts, fills and lost records were added to code that knew only data and tom
 "needed no change in compaction, sync, merge, salvage or scrub". Independent testers (models) then found seven bugs of that kind. This is a check of
 each combination, by reading. **Bold** cells were wrong, and name their file in [bugs/](bugs/). A test follows each cell that differs from data.
 
+The check itself missed clones-1, which a tester found afterwards.
+
 Repair rests on three rules. Each bug broke one of them.
 
 1. A write to a replica with a gap leaves a record of each of its blocks, and the block is up to date from its lowest record up.
@@ -18,7 +20,7 @@ Repair rests on three rules. Each bug broke one of them.
 |---|---|---|---|---|---|
 | read | is returned | zeros, or the parent | zeros | another replica | another replica; never the parent (`CloneShowsItsParentOnlyWhereItHadNoRecord`) |
 | list of extents | allocated | hole | hole; listed for a clone | allocated | allocated, which only costs a read |
-| list of changes | written | zeroed, if the base has a record | zeroed | written | **E31:** counted as written, and could hide a change |
+| list of changes | written | zeroed, if the base has a record; **clones-1:** also where it showed data of a recovered parent | zeroed | written | **E31:** counted as written, and could hide a change |
 | snapshot usage | counted | no | no | counted | no |
 | compaction | moves down in its group | dropped if it hides nothing, without a gap | as data (`TrimsStayAfterSnapshotDeletionAndCompaction`) | as data | as data |
 | sync | copied | copied if it hides data | as data (`TrimOfEverythingTakesNoSpaceAndSurvivesFullCopies`) | the target keeps equal data | the source's: by versions. **W66:** the target's own hid higher layers |

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -48,6 +49,22 @@ Task<StatusOr<std::optional<pb::SnapshotInfo>>> AttachSnapshotWithDigest(BackupS
   }
 }
 
+// Returns `changes` with the zero ranges in which `clone` has data marked as data. A tombstone is
+// listed as zero, but shows the parent, whose hole `disk recover` may have replaced by data.
+Task<StatusOr<DiskRanges>> MarkParentData(BackupSession& session, Disk& clone,
+                                          const DiskRanges& changes) {
+  const DiskRanges zero_ranges = AlignChangedRanges(FilterRanges(changes, /*has_data=*/false));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskRanges classified,
+                            co_await ClassifyRanges(session, clone, zero_ranges));
+  const DiskRanges parent_data = FilterRanges(classified, /*has_data=*/true);
+  DiskRanges parts = SubtractRanges(changes, parent_data);
+  parts.insert(parts.end(), parent_data.begin(), parent_data.end());
+  std::ranges::sort(parts, {}, &DiskRange::offset);
+  DiskRanges marked;
+  for (const DiskRange& part : parts) AppendRange(marked, part);
+  co_return marked;
+}
+
 }  // namespace
 
 pb::AdminRequest BuildDigestRequest(const std::string& disk, const std::string& snapshot,
@@ -76,6 +93,9 @@ Task<StatusOr<SnapshotDiff>> CompareSnapshots(BackupSession& session, std::strin
   PETAL_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.AttachExport(snapshot));
   SnapshotDiff diff{base, snapshot, base_disk->GetSize(), disk->GetSize()};
   PETAL_CO_ASSIGN_OR_RETURN(diff.ranges, co_await ListChangedRanges(session, *disk, base));
+  if (!info.parent().empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(diff.ranges, co_await MarkParentData(session, *disk, diff.ranges));
+  }
   co_return diff;
 }
 

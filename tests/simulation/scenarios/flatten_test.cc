@@ -1,5 +1,6 @@
 // A flatten beside a recovery of the parent, changes of owner and damage.
 
+#include "simulation/cluster/backup_command.h"
 #include "simulation/scenarios/clone_scenario.h"
 
 namespace petal {
@@ -71,6 +72,26 @@ TEST_F(FlattenAfterRecoveryTest, FlattenKeepsWhatATombstoneShows) {
   ASSERT_OK(Flatten());
   for (const auto& [name, content] : expected)
     EXPECT_TRUE(ReadFirstStripe(name) == content) << name;
+}
+
+TEST_F(FlattenAfterRecoveryTest, IncrementHasWhatATombstoneShows) {
+  ASSERT_OK(Send({RequestKind::kWrite, 0, kStripeSize}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'clone' snapshot: 'written'"));
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, kBlockSize, kStripeSize}));
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(RecoverParent());
+  ASSERT_OK(CreateAttachedSnapshot("recovered"));
+  const Content expected = ReadFirstStripe("clone@recovered");
+  ASSERT_NE(Content(expected.begin() + kBlockSize, expected.end()),
+            Content(kStripeSize - kBlockSize));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'restored' parent: 'clone@written'"));
+  BackupCommand command(simulation_, cluster_);
+  command.StartExport("clone", "written", "recovered");
+  ASSERT_OK(command.WaitForResult());
+  command.StartImport("restored");
+  ASSERT_OK(command.WaitForResult());
+  ASSERT_OK(Attach("restored"));
+  EXPECT_TRUE(ReadFirstStripe("restored") == expected);
 }
 
 class FlattenDuringUpgradeTest : public CloneTest {
