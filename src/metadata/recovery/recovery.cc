@@ -122,22 +122,20 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
   }
 }
 
-// A restarted store may be an image from before it continued a segment alone, and any gateway may
-// have attached the disk since. `state` was rebuilt from `stale_state` and `stores`.
+// A restarted store may be an image from before it continued a segment alone, or from before the
+// disk's creation, and any gateway may have attached the disk since. `state` was rebuilt from
+// `stale_state` and `stores`.
 std::set<std::string> ListWitnessGateways(const GlobalState& stale_state, const GlobalState& state,
                                           const SurveyedStores& stores) {
-  std::set<DiskId> disk_ids;
-  for (const auto& [uuid, store] : stores) {
-    if (!store.description.earlier_boots().empty()) disk_ids.merge(store.ListStoredDisks());
-  }
-  std::erase_if(disk_ids, [&](DiskId id) { return !state.disks.contains(id); });
+  const bool has_restarted_store = std::ranges::any_of(
+      stores, [](const auto& entry) { return !entry.second.description.earlier_boots().empty(); });
   std::set<std::string> gateways;
-  if (disk_ids.empty()) return gateways;
+  if (!has_restarted_store || state.disks.empty()) return gateways;
   for (const auto& [name, gateway] : stale_state.gateways) {
     if (!gateway.uri_template().empty()) gateways.insert(name);
   }
-  for (const DiskId id : disk_ids) {
-    const pb::DiskRecord& record = state.disks.at(id).record;
+  for (const auto& [id, disk] : state.disks) {
+    const pb::DiskRecord& record = disk.record;
     gateways.insert(record.attachments().begin(), record.attachments().end());
     // A state that knows of the last gateway lists it, unless it has been gone for a day.
     const DiskState* stale_disk = stale_state.FindDisk(id);

@@ -185,6 +185,29 @@ TEST_P(StoppedGatewayTest, RecoveryWaitsForAGatewayThatNoDeviceNamesAsAttached) 
 
 INSTANTIATE_TEST_SUITE_P(Gateways, StoppedGatewayTest, testing::Values(0, 1));
 
+TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfAnImageHasNoDisk) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("delete_disk", "name: 'disk'"));
+  simulation_.RunFor(12s);
+  const StorageNode::Image image = left_->SaveImage();
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 1048576 slot_count: 2"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'new' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "new", kWriteFirstBlock));
+  right_->Pause();
+  for (int count = 0; count < 2; ++count)
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "new", kWriteFirstBlock));
+  GetGateway(0).Kill();
+  DestroyMetadata();
+  left_->PowerOff();
+  left_->RestoreImage(image);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_THAT(GetMessage(RecoverAndStart()), HasSubstr("only gateway-0 can confirm"));
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("disk recover")));
+}
+
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/false));
   CrashOwner();
