@@ -10,6 +10,8 @@
 
 **Cost.** After a long double outage, the return of one home discards the unfinished copy. The segment then has two copies until the re-mirroring, as after any one failure.
 
+**What remains.** The fix does not apply [after a seal](takeover-2-sealed-substitute-is-not-dropped.md), which a restart of the second server or of the gateway can cause.
+
 **Test.** `SubstituteTest.PauseDuringAMaintenanceCopiesOnlyMissedWrites`.
 
 **A related lead.** A server in maintenance that had restarted counted as another copy, so a second maintenance was admitted although the first still

@@ -11,4 +11,6 @@ return, but the segment waits, although the running servers hold every write.
 
 **Cost.** Its partial copy is not continued. If no other server can be a substitute, it still rejoins, and the wait remains, as for [a reused spare](h9-reused-spare.md).
 
+**What remains.** The fix does not apply [after a seal](takeover-1-sealed-substitute-rejoins.md) during the copy.
+
 **Test.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute`.

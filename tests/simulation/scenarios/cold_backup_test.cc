@@ -1,6 +1,7 @@
 // Every server is restored from a cold backup. Any host that has not rebooted is a witness.
 
 #include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -83,6 +84,23 @@ TEST_F(ColdBackupTest, OperatorCanAcceptIt) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_OK(ReadDisk());
+}
+
+// An expected failure, which fails once its bug is fixed.
+TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostsOfTheMetadataServers) {
+  for (StorageNode* node : {left_, right_}) node->PowerOff();
+  ExpectRollbackToBeReported();
+  auto& members = cluster_.GetMetadataNodes();
+  for (MetadataNode& node : members) {
+    node.Kill();
+    if (&node != &members[0]) node.Wipe();
+  }
+  const bool is_recovered = RunMetadataRecovery(cluster_, members[0], {}).ok();
+  StartAllNodes();
+  // A read of the old data would also fail the check of the History.
+  const bool is_old_image_healthy = is_recovered && cluster_.WaitUntilHealthy().ok() &&
+                                    cluster_.CallAdmin("attach_disk", kAttachment).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old_image_healthy), "is_old_image_healthy");
 }
 
 class RefutedStoreTest : public MirrorScenarioWithServers<2> {};
