@@ -6,7 +6,7 @@
 
 **Cause.** The first two and the last ignored the ID. The others looked up their object by name, to describe it or to wait for it.
 
-**Fix.** The leader reports a repetition, and `AdminCommand` turns any later `not_found` into a success. A replacement records a second key before it starts, because it
+**Fix.** The leader reports a repetition, and `AdminCommand` turns the absence of its object into a success. A replacement records a second key before it starts, because it
 can end the leadership; that tells its retry from a wrong `OLD`. `add-servers` writes the request into the new servers' directories.
 
 A repetition still fails where success would be a wrong answer: an attachment or maintenance that has ended, and a drain or flatten that was cancelled. Because

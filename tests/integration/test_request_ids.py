@@ -2,6 +2,8 @@
 
 import re
 import shlex
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import run_petal, wait_until
 from test_device_changes import create_blank_file
@@ -119,6 +121,26 @@ def test_device_removal_keeps_a_newer_device(new_cluster, tmp_path):
     cluster.manage("start-node", "storage-0")
     cluster.wait_until_healthy()
     assert cluster.run_json("status")["up_device_count"] == 4
+
+
+def test_failed_export_reports_its_error_after_an_internal_retry(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    cluster.run("disk", "create", "vm", "--size", "4M")
+    # No store confirms the temporary snapshot, so the export retries that request after the kill.
+    servers = cluster.list_nodes("storage")
+    cluster.kill_nodes(*servers, signal_number=signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        export = executor.submit(cluster.get_error, "disk", "export", "vm",
+                                 tmp_path / "missing/vm.raw", "--request-id", 1, "--timeout", 120)
+        try:
+            wait_until(lambda: cluster.run_json("disk", "list")[0]["snapshots"],
+                       "the temporary snapshot exists")
+            cluster.stop_node("metadata-0")
+        finally:
+            cluster.kill_nodes(*servers, signal_number=signal.SIGCONT)
+        cluster.manage("start-node", "metadata-0")
+    assert "No such file or directory" in export.result()
 
 
 def test_metadata_server_replacement(cluster):

@@ -15,6 +15,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kCancelTimeout = 5s;
+constexpr char kMissingObjectPayload[] = "petal/missing-object";
 
 // The owner would finish the snapshot of a command that has timed out, at an arbitrary later time.
 StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster,
@@ -39,9 +40,12 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
   if (request.idempotency_key() == 0) AssignIdempotencyKey(global, request);
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   const auto call = ListNewSnapshots(request).empty() ? CallAdminBlocking : CreateOrCancelSnapshot;
-  PETAL_ASSIGN_OR_RETURN(pb::AdminResponse response, call(cluster, request, global.timeout));
-  if (response.is_repetition()) *global.is_repetition = true;
-  if (response.is_object_gone()) return absl::NotFoundError("the object of the request is gone");
+  StatusOr<pb::AdminResponse> response = call(cluster, request, global.timeout);
+  if (request.has_show_disk() && absl::IsNotFound(response.status()))
+    return MakeMissingObjectError(GetMessage(response.status()));
+  PETAL_RETURN_IF_ERROR(response.status());
+  if (response->is_repetition()) *global.is_repetition = true;
+  if (response->is_object_gone()) return MakeMissingObjectError("the request's object is gone");
   return response;
 }
 
@@ -73,6 +77,12 @@ void AssignIdempotencyKey(const GlobalOptions& global, pb::AdminRequest& request
       global.request_id + '\0' + (arguments.empty() ? request.SerializeAsString() : arguments);
   request.set_idempotency_key(XXH3_64bits(bytes.data(), bytes.size()) | 1);
   request.set_has_request_id(true);
+}
+
+Status MakeMissingObjectError(std::string_view message) {
+  Status status = absl::NotFoundError(std::string(message));
+  status.SetPayload(kMissingObjectPayload, {});
+  return status;
 }
 
 void PrintRepetition(const GlobalOptions& global) {
@@ -131,7 +141,7 @@ void AdminCommand::SetAction(CommandLine::Action action) {
       app_, [request = request_, action = std::move(action)](const GlobalOptions& global) {
         Status status = action(global);
         // A later command has renamed or removed what this one would describe or wait for.
-        if (!absl::IsNotFound(status) || !*global.is_repetition) return status;
+        if (!status.GetPayload(kMissingObjectPayload) || !*global.is_repetition) return status;
         PrintRepetition(global);
         return absl::OkStatus();
       });

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "cli/command_line.h"
 #include "cli/output.h"
@@ -38,6 +39,10 @@ StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& 
 // --request-id and on `arguments`, which default to the request. Without an ID it is random.
 void AssignIdempotencyKey(const GlobalOptions& global, pb::AdminRequest& request,
                           const std::string& arguments = "");
+
+// Returns a NotFound error for the absence of the disk, server or device that a command changes.
+// After a repetition, AdminCommand turns this error, and no other, into a success.
+Status MakeMissingObjectError(std::string_view message);
 
 // Prints the result of a repeated command that has nothing more to report.
 void PrintRepetition(const GlobalOptions& global);

@@ -31,7 +31,7 @@ StatusOr<pb::ServerInfo> FetchServer(const GlobalOptions& global, const std::str
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
   const auto server = std::ranges::find(response.servers(), name, &pb::ServerInfo::name);
   if (server != response.servers().end()) return *server;
-  return absl::NotFoundError(fmt::format("server {} was removed; see 'petal events'", name));
+  return MakeMissingObjectError(fmt::format("server {} was removed; see 'petal events'", name));
 }
 
 // The bytes and the time are those of all copies in the cluster, which compete for its devices.
@@ -101,7 +101,7 @@ StatusOr<pb::ServerInfo> SelectDevice(pb::ServerInfo server, const std::string& 
       std::find_if(devices.rbegin(), devices.rend(),
                    [&](const pb::DeviceInfo& each) { return each.label() == label; });
   if (match == devices.rend()) {
-    return absl::NotFoundError(
+    return MakeMissingObjectError(
         fmt::format("device {} of {} was removed; see 'petal events'", label, server.name()));
   }
   pb::DeviceInfo device = std::move(*match);

@@ -174,6 +174,13 @@ void PrintCopyResult(const GlobalOptions& global, const char* past_tense, const 
                   FormatSize(result.data_bytes)));
 }
 
+// The requests of an import or export concern temporary objects with random names. A retry of one
+// is no repetition of the command.
+GlobalOptions RemoveRequestId(GlobalOptions global) {
+  global.request_id.clear();
+  return global;
+}
+
 void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<ImageOptions>();
   AdminCommand command(command_line, group, "import",
@@ -199,7 +206,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
       ->excludes("--raw", "--format", "--expected-size", "--copies");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     if (options->is_incremental) return RunIncrementalImport(global, options->path, options->name);
-    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(RemoveRequestId(global), *options));
     PrintCopyResult(global, "Imported", options->name, result);
     return absl::OkStatus();
   });
@@ -224,7 +231,7 @@ void AddExportCommand(CommandLine& command_line, CLI::App& group) {
       return RunIncrementalExport(global, options->name, options->base, options->path,
                                   options->overwrite);
     }
-    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(RemoveRequestId(global), *options));
     if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
     return absl::OkStatus();
   });
