@@ -163,17 +163,25 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      Task<CallResult> handler) {
   const GlobalState& state = context.state;
   const std::optional<std::string> disk_name = GetChangedDiskName(request);
-  if (!disk_name) co_return co_await handler;
-  const BackupNeed need = backups.GetUnsavedRequests().GetBackupNeed(request);
+  UnsavedRequests& unsaved_requests = backups.GetUnsavedRequests();
+  if (!disk_name) {
+    CallResult result = co_await handler;
+    // A query gets no entry, which could evict that of a change.
+    if (state.HasSeenKey(request.idempotency_key())) unsaved_requests.AddRequest(request);
+    co_return result;
+  }
+  BackupNeed need = unsaved_requests.GetBackupNeed(request);
+  bool has_backup_failed = false;
   if (need != BackupNeed::kNone) {
     const bool is_saved = co_await backups.RequestBackup();
+    has_backup_failed = !is_saved;
     if (!is_saved && need == BackupNeed::kRequired) {
       co_return absl::UnavailableError(
           "no device has saved the request ID of an earlier change to this name; free some space, "
           "or check `petal status`");
     }
   }
-  backups.GetUnsavedRequests().AddRequest(request);
+  unsaved_requests.AddRequest(request);
   const CallResult answer = co_await client->Call(
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
@@ -182,6 +190,15 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
+  need = unsaved_requests.GetBackupNeedAfterCommit(request);
+  if (need == BackupNeed::kRequired || (need == BackupNeed::kPreferred && !has_backup_failed)) {
+    const bool is_saved = co_await backups.RequestBackup();
+    if (!is_saved && need == BackupNeed::kRequired) {
+      co_return absl::UnavailableError(
+          "the change is committed, but no device has saved the latest request IDs; free some "
+          "space, or check `petal status`");
+    }
+  }
   for (int index = 1; index < request.create_snapshot_group().members_size(); ++index) {
     const std::string& name = request.create_snapshot_group().members(index).disk();
     PETAL_CO_RETURN_IF_ERROR(co_await ConfirmDiskRecord(context, monitor, sessions, backups, name));

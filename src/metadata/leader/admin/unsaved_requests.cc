@@ -77,20 +77,40 @@ bool UnsavedRequests::HasUnsavedRequest() const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) { return IsUnsaved(entry); });
 }
 
-BackupNeed UnsavedRequests::GetBackupNeed(const pb::AdminRequest& request) const {
-  const std::vector<std::string> targets = ListCreatedTargets(request);
-  if (targets.empty() || state_.HasSeenKey(request.idempotency_key())) return BackupNeed::kNone;
-  for (const std::string& target : targets) {
+BackupNeed UnsavedRequests::GetKnownBackupNeed(const pb::AdminRequest& request) const {
+  for (const std::string& target : ListCreatedTargets(request)) {
     const std::string prefix = target + "@";
     const auto destroys_target = [&](const Entry& entry) {
-      return (entry.target == target || entry.target.starts_with(prefix)) && IsUnsaved(entry);
+      return (entry.target == target || entry.target.starts_with(prefix)) &&
+             entry.key != request.idempotency_key() && IsUnsaved(entry);
     };
     if (std::ranges::any_of(entries_, destroys_target))
       return request.has_attach_disk() ? BackupNeed::kPreferred : BackupNeed::kRequired;
   }
+  return BackupNeed::kNone;
+}
+
+BackupNeed UnsavedRequests::GetBackupNeed(const pb::AdminRequest& request) const {
+  if (ListCreatedTargets(request).empty() || state_.HasSeenKey(request.idempotency_key()))
+    return BackupNeed::kNone;
+  if (const BackupNeed need = GetKnownBackupNeed(request); need != BackupNeed::kNone) return need;
   if (saved_keys_ || !has_earlier_requests_) return BackupNeed::kNone;
   return request.has_request_id() || !request.has_attach_disk() ? BackupNeed::kPreferred
                                                                 : BackupNeed::kNone;
+}
+
+BackupNeed UnsavedRequests::GetBackupNeedAfterCommit(const pb::AdminRequest& request) const {
+  // A credential is issued without the leader.
+  if (request.has_revoke_credentials() && request.has_request_id() &&
+      IsUnsaved({request.idempotency_key(), ""})) {
+    return BackupNeed::kRequired;
+  }
+  if (const BackupNeed need = GetKnownBackupNeed(request); need != BackupNeed::kNone) return need;
+  // An earlier leader may have committed `request`, and failed before its backup.
+  const bool has_unknown_requests = !saved_keys_ && has_earlier_requests_;
+  return has_unknown_requests && request.has_request_id() && !ListCreatedTargets(request).empty()
+             ? BackupNeed::kPreferred
+             : BackupNeed::kNone;
 }
 
 }  // namespace petal

@@ -19,7 +19,7 @@ class UnsavedRequests {
  public:
   explicit UnsavedRequests(const GlobalState& state) : state_(state) {}
 
-  // Call it before `request` runs.
+  // Call it before `request` runs, if its repetition could destroy something.
   void AddRequest(const pb::AdminRequest& request);
   // `keys` are those of a backup that has become durable.
   void SetSavedKeys(const std::deque<uint64_t>& keys);
@@ -28,6 +28,9 @@ class UnsavedRequests {
   // A backup must precede `request` if the repetition of an unsaved request could destroy what it
   // creates.
   BackupNeed GetBackupNeed(const pb::AdminRequest& request) const;
+  // A backup must precede the success of `request` if such a request has overlapped it, or if
+  // nothing would wait for a backup before it creates what a repetition of `request` destroys.
+  BackupNeed GetBackupNeedAfterCommit(const pb::AdminRequest& request) const;
 
  private:
   struct Entry {
@@ -37,6 +40,8 @@ class UnsavedRequests {
   };
 
   bool IsUnsaved(const Entry& entry) const;
+  // Considers only the other requests in `entries_`.
+  BackupNeed GetKnownBackupNeed(const pb::AdminRequest& request) const;
 
   const GlobalState& state_;
   // An earlier leader has applied requests, which are not in `entries_`.
