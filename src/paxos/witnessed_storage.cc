@@ -1,5 +1,6 @@
 #include "paxos/witnessed_storage.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -52,9 +53,11 @@ class WitnessedStorage final : public Storage {
  private:
   void RecordDurableCommit(uint64_t checksum, const VoteHistory& history) {
     history_->checksum = 0;
+    if (history_->member_id != history.member_id()) history_->boot_count = history_->vote_count = 0;
     history_->member_id = history.member_id();
-    history_->boot_count = history.boot_count();
-    history_->vote_count = history.vote_count();
+    // The commits of a refuted image must not let a second, newer image pass.
+    history_->boot_count = std::max<uint64_t>(history_->boot_count, history.boot_count());
+    history_->vote_count = std::max<uint64_t>(history_->vote_count, history.vote_count());
     history_->checksum = checksum;
     witness_->durable_checksum = checksum;
   }

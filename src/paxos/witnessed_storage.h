@@ -16,7 +16,7 @@ struct CommitWitness {
   std::atomic<uint64_t> pending_checksum;
 };
 
-// The VoteHistory of a member's last durable commit, also in host memory. It is separate from
+// The highest counts of a member's durable VoteHistory, also in host memory. It is separate from
 // CommitWitness, whose layout must stay that of release 0.6.0.
 struct HistoryWitness {
   // The other fields are valid only if this equals CommitWitness::durable_checksum.
