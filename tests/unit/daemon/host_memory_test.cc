@@ -1,8 +1,12 @@
 #include "daemon/host_memory.h"
 
+#include <sched.h>
 #include <sys/shm.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <vector>
 
 #include "base/units.h"
@@ -47,9 +51,19 @@ TEST_F(HostMemoryTest, SegmentWithTheSameKeyIsKept) {
 }
 
 TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
-  std::filesystem::remove(GetDirectory() / "node.toml");
-  OpenMemory("other.toml");
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  // The child has its own IPC namespace: if other processes leave surplus segments, a segment
+  // without a configuration file is the first to be removed.
+  const auto restore_configuration = [this] {
+    if (unshare(CLONE_NEWUSER | CLONE_NEWIPC) != 0) {
+      std::perror("unshare");
+      _exit(EXIT_FAILURE);
+    }
+    GetLastByte(OpenMemory("node.toml")) = 7;
+    std::filesystem::remove(GetDirectory() / "node.toml");
+    OpenMemory("other.toml");
+    _exit(GetLastByte(OpenMemory("node.toml")));
+  };
+  EXPECT_EXIT(restore_configuration(), testing::ExitedWithCode(7), "");
 }
 
 TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
