@@ -168,7 +168,10 @@ class ClientNode final : public Client,
   Task<Status> Register(Channel& channel) override {
     is_new_session_ = true;
     // Each thread reports every disk, since the first registration ends all earlier generations.
-    PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, unreported_watermarks_));
+    if (options_.watermark_store) {
+      PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, *options_.watermark_store,
+                                                                unreported_watermarks_));
+    }
     pb::Request request;
     pb::RegisterGateway& registration = *request.mutable_register_gateway();
     registration.set_name(options_.name);
@@ -189,13 +192,8 @@ class ClientNode final : public Client,
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());
     }
-    PETAL_CO_RETURN_IF_ERROR(result.status());
-    if (result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
-    // Only the registration compares the histories. A leader with an old state ignores the reports.
-    for (const pb::EarlierWatermarks& report : std::exchange(unreported_watermarks_, {}))
-      options_.watermark_store->RemoveArray(report.instance(),
-                                            report.watermarks(0).segment().disk());
-    co_return absl::OkStatus();
+    if (result.ok() && result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
+    co_return result.status();
   }
 
   pb::Request BuildHeartbeat() override {

@@ -21,7 +21,7 @@ class HostCounterTable {
  private:
   const std::filesystem::path config_path_;
   std::mutex mutex_;
-  // Opened with the first store. The lock of a device protects its entry from other processes.
+  // Opened with the first store, so that a process which finds its devices in use replaces nothing.
   std::optional<HostMemory> memory_;
 };
 

@@ -96,8 +96,7 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
     save_request(*current_request_);
   }
   if (IsIdle()) return;
-  for (const NbdOperation* used : resources_.operations.ListUsedObjects()) {
-    const NbdOperation& operation = *used;
+  for (const NbdOperation& operation : resources_.operations.GetObjects()) {
     if (operation.owner != this || &operation == receiving_operation_) continue;
     pb::SavedNbdRequest::Operation& entry = *save_request(*operation.request)->add_operations();
     entry.set_offset(operation.offset);

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
@@ -38,7 +39,10 @@ Status RunCloneCreation(Run& run) {
                                                   run.admin_workload.DrawCopyCount()))
             .status();
   }
-  if (!LacksSpace(run, status) && !LacksServers(status)) PETAL_RETURN_IF_ERROR(status);
+  // Earlier episodes may have left too few servers for a new disk.
+  const bool lacks_servers =
+      absl::StrContains(status.message(), "storage servers that are not leaving");
+  if (!LacksSpace(run, status) && !lacks_servers) PETAL_RETURN_IF_ERROR(status);
   return run.AttachEverything();
 }
 
