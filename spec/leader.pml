@@ -388,7 +388,8 @@ inline copy_merged_block() {
 /* A takeover waits for the lease of one witness, which may be any of them. */
 #define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION && !is_owner_sealed)
 #define CAN_ACTIVATE(s) \
-  (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
+  (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && !MUST_COPY_TAIL && \
+   (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
 
 inline finish_change(witness) {
   if
@@ -397,11 +398,32 @@ inline finish_change(witness) {
   :: else
   fi;
   build_sealed_config();
+  check_adopted_writes();
   if
   :: IS_CLAIM_VALID(0) && IS_CLAIM_VALID(1) && IS_CLAIM_VALID(2) -> activate_config()
   :: else -> free_configs()
   fi;
   end_attempt()
+}
+
+inline copy_tail(s, source) {
+  d_step { !IS_CATCHING_UP && CAN_COPY_TAIL(s, source) -> start_tail_copy(s, source) }
+}
+
+/* Sealer::AddTailMember. The takeover then needs another seal. */
+inline add_tail_member(source) {
+  d_step {
+    !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && !HAS_MERGING_REPLICA(epoch) && epoch < CHANGES ->
+    build_tail_config(source);
+    if
+    :: HAS_NEW_MEMBER(0) || HAS_NEW_MEMBER(1) || HAS_NEW_MEMBER(2) || HAS_NEW_MEMBER(3) ->
+      activate_config();
+      ownerless_epoch = (ownerless_epoch == 0 -> epoch : ownerless_epoch);
+      has_proposal = true;
+      end_attempt()
+    :: else -> free_configs()
+    fi
+  }
 }
 
 inline continue_change(s) {

@@ -17,8 +17,8 @@ continues on B without that write. When A returned, its sync replaced the block 
 
 ## How it works
 
-- A flag in the log record says that a write keeps what it replaces, so the logs of earlier releases replay as before. The flag needs
-  feature level 3: during a rolling upgrade, a server behaves like 0.5.0.
+- A flag in the log record says that a write keeps what it replaces, so the logs of earlier releases replay as before. In 0.6.0 the flag needed
+  feature level 3; see [W62](w62-abandoned-write-in-upgrade.md).
 - Only log records change the list, and every checkpoint restates it. Replay therefore rebuilds it exactly, and recovery treats its
   locations as used. A release without a later write is an ordinary update of the replica's watermark.
 - Each entry has its checksum. The repair of a damaged record asks its own store and the other replicas, expelled ones too, for that checksum.

@@ -54,7 +54,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         state_(store_->state),
         uuid_(store_->superblock.FormatUuid()),
         hang_detector_(loop, device),
-        log_(loop, hang_detector_, *store_, options,
+        log_(loop, flush_monitor_, *store_, options,
              [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
@@ -78,13 +78,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
                    options.discard_delay),
         metadata_scrubber_({loop, device}, *store_, log_, pager_,
                            [this] { UpdateLogReservation(); }) {
-    UpdateLogReservation();
     if (options.get_host_counter) host_counter_ = options.get_host_counter(uuid_);
-    // Background work could otherwise raise the counter of an old image to that of the host.
-    if (host_counter_ != nullptr &&
-        log_.GetAcknowledgedBatchNumber() < host_counter_->GetCommitCounter()) {
-      host_counter_->BeginBoot(/*boot_id=*/0, host_counter_->GetCommitCounter());
-    }
+    UpdateLogReservation();
+    if (!options.defers_background_work) StartBackgroundWork();
   }
 
   const std::string& GetUuid() const override { return uuid_; }
@@ -145,6 +141,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     BeginRecord(record_, RecordType::kSetProperties, {});
     AppendBytes(record_, AsBytes(properties));
     CommitRecord();
+    StartBackgroundWork();
   }
 
   std::vector<SegmentId> ListReplicas() const override {
@@ -478,10 +475,18 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     flusher_.HandleRecord();
   }
 
+  void StartBackgroundWork() {
+    if (std::exchange(has_background_work_, true)) return;
+    collector_.ResumeCollections();
+    orphan_reclaimer_.ResumePass();
+    UpdateLogReservation();
+  }
+
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
   // Nor may a damaged log wait for them.
   void UpdateLogReservation() {
     space_.GetLogReservation().Update();
+    if (!has_background_work_) return;
     const bool is_reclaimable = space_.GetLogReservation().IsReclaimable();
     if (!(is_reclaimable || metadata_scrubber_.NeedsCheckpoint()) || !log_.GetHealth().ok()) return;
     reclaim_timer_.StartIfIdle(kReclaimInterval, [this, is_reclaimable] {
@@ -504,11 +509,14 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   EventLoop& loop_;
   const BlockStoreOptions options_;
   HostCounter* host_counter_ = nullptr;
+  bool has_background_work_ = false;
   bool keeps_replaced_blocks_ = false;
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;
   HangDetector hang_detector_;
+  // Every write must use it.
+  FlushMonitor flush_monitor_{hang_detector_};
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;
@@ -522,7 +530,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
   Discarder discarder_;
-  StoreGrower grower_{{loop_, hang_detector_}, *store_, log_, space_};
+  StoreGrower grower_{loop_, flush_monitor_, *store_, log_, space_};
   MetadataScrubber metadata_scrubber_;
   OrphanReclaimer orphan_reclaimer_{loop_, state_, log_, pager_};
 };

@@ -30,6 +30,9 @@ struct BlockStoreOptions {
   std::function<Task<Status>(std::string uuid, std::string properties)> admit_store;
   // Returns the store's counter, which must outlive it, or null. May be null.
   std::function<HostCounter*(const std::string& uuid)> get_host_counter;
+  // The store commits nothing by itself before the first SetProperties. The caller can thus record
+  // the commit counter that Open has found, before background work raises that of an old image.
+  bool defers_background_work = false;
 
   // Internal limits, which tests shrink to reach rare branches.
 
@@ -101,8 +104,7 @@ class BlockStore {
   // Open has found both copies of a frame destroyed, so the store may lack the last mutations that
   // WaitRecoverable confirmed. That holds, also over restarts, until the next SetProperties.
   virtual bool MayLackCommits() const = 0;
-  // As an earlier process has left it, but without its boot if the device lacked commits. May be
-  // null.
+  // As an earlier process has left it, until StartHostCounter. May be null.
   virtual const HostCounter* GetHostCounter() const = 0;
   // From now on, the host counter follows GetCommitCounter.
   virtual void StartHostCounter(uint64_t boot_id) = 0;
@@ -292,6 +294,8 @@ class BlockStore {
 
     std::vector<Extent> extents;
     uint64_t end = 0;
+    // If either layer has a kLost record, the first range with one. `extents` are inexact there.
+    BlockRange lost_blocks;
   };
   // Returns the blocks for which two live layers see different records, ascending, within a
   // non-empty prefix of `blocks`.

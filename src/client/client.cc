@@ -168,10 +168,7 @@ class ClientNode final : public Client,
   Task<Status> Register(Channel& channel) override {
     is_new_session_ = true;
     // Each thread reports every disk, since the first registration ends all earlier generations.
-    if (options_.watermark_store) {
-      PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, *options_.watermark_store,
-                                                                unreported_watermarks_));
-    }
+    PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, unreported_watermarks_));
     pb::Request request;
     pb::RegisterGateway& registration = *request.mutable_register_gateway();
     registration.set_name(options_.name);
@@ -192,8 +189,13 @@ class ClientNode final : public Client,
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());
     }
-    if (result.ok() && result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
-    co_return result.status();
+    PETAL_CO_RETURN_IF_ERROR(result.status());
+    if (result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
+    // Only the registration compares the histories. A leader with an old state ignores the reports.
+    for (const pb::EarlierWatermarks& report : std::exchange(unreported_watermarks_, {}))
+      options_.watermark_store->RemoveArray(report.instance(),
+                                            report.watermarks(0).segment().disk());
+    co_return absl::OkStatus();
   }
 
   pb::Request BuildHeartbeat() override {

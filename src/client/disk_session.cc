@@ -255,15 +255,17 @@ pb::Request DiskSession::BuildOwnerRequest(pb::OwnerRequest::Action action,
   message.set_disk(id_);
   message.set_generation(generation);
   message.set_head_layer(view_.head_layer());
-  if (action == pb::OwnerRequest::RELEASE) {
-    std::vector<StoredWatermark> acknowledged(segments_.size());
-    for (size_t index = 0; index < segments_.size(); ++index) {
-      acknowledged[index].Store(segments_[index].GetLastAcknowledged());
-    }
-    EncodeWatermarks(id_, acknowledged, /*is_final=*/generation_ == 0,
-                     *message.mutable_watermarks());
-  }
+  if (action == pb::OwnerRequest::RELEASE) AddWatermarks(*message.mutable_watermarks());
   return request;
+}
+
+void DiskSession::AddWatermarks(
+    google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) const {
+  std::vector<StoredWatermark> acknowledged(segments_.size());
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    acknowledged[index].Store(segments_[index].GetLastAcknowledged());
+  }
+  EncodeWatermarks(id_, acknowledged, /*is_final=*/generation_ == 0, messages);
 }
 
 // The outcome arrives as a new view, which cancels this task.

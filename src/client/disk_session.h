@@ -59,6 +59,8 @@ class DiskSession {
   }
   bool HasReadOfClone() const { return clone_reader_.HasReadOfClone(); }
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
+  // Adds the last version that this session has acknowledged in each segment that it has owned.
+  void AddWatermarks(google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) const;
 
   // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.
   void SaveState(pb::SavedSession& saved) const;

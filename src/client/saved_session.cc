@@ -127,6 +127,15 @@ bool DiskSession::HasRestoredRequests() const {
 
 void DiskSession::ResumeRestoredRequests() {
   resume_time_ = context_.GetLoop().GetTime();
+  // The predecessor may have had no array in host memory. It no longer acknowledges writes.
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    const Version watermark = segments_[index].GetLastAcknowledged();
+    const SegmentConfig& config = segments_[index].GetView().config;
+    if (watermarks_[index].Load() < watermark) {
+      watermarks_[index].Store(watermark,
+                               config.generation == watermark.generation ? config.base : Version());
+    }
+  }
   UpdateChainShares();
   pipeline_.RepeatReservations();
   for (Segment& segment : segments_) segment.ResumeSending();

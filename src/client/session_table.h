@@ -49,6 +49,7 @@ class SessionTable {
   void CheckSegmentCount(DiskId id, uint32_t segment_count);
   Task<> RenewLeases();
   Task<> RunPeriodicWork();
+  Task<> RemoveEndedSessions();
   void ApplySegmentView(const SegmentView& view);
   Segment* FindSegment(SegmentId id);
   std::optional<Version> SealSegment(const SegmentView& view, Epoch seal_epoch);
@@ -62,6 +63,7 @@ class SessionTable {
   std::map<DiskId, DiskSession> sessions_;
   // They are not served, because their sessions have the geometry of another disk.
   std::set<DiskId> mismatched_disks_;
+  TaskScope removal_task_;
   TaskScope tasks_;
 };
 

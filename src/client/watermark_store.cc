@@ -26,8 +26,8 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
   }
 }
 
-Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
-                                     std::vector<pb::EarlierWatermarks>& reports) {
+Task<Status> ReportEarlierWatermarks(Channel& leader,
+                                     const std::vector<pb::EarlierWatermarks>& reports) {
   // `metadata recover` reads each report and refuses it, so a refusal does not end the loop.
   Status status;
   for (size_t end_index = reports.size(); end_index != 0;) {
@@ -39,14 +39,10 @@ Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
     }
     for (Future<CallResult>& call : calls) {
       const CallResult result = co_await call;
-      const auto report = reports.begin() + static_cast<ptrdiff_t>(--end_index);
+      --end_index;
       status.Update(result.status());
-      if (result.ok()) {
-        store.RemoveArray(report->instance(), report->watermarks(0).segment().disk());
-        reports.erase(report);
-      } else if (!leader.IsOpen() || absl::IsDeadlineExceeded(result.status())) {
+      if (!result.ok() && (!leader.IsOpen() || absl::IsDeadlineExceeded(result.status())))
         co_return status;
-      }
     }
   }
   co_return status;

@@ -23,7 +23,7 @@ class StoredWatermark {
   void Store(Version version, Version base = {}) {
     if (generation_.load(std::memory_order_relaxed) != version.generation) {
       generation_.store(0);
-      sequence_.store(0);
+      sequence_.store(version.sequence);
       base_generation_.store(base.generation);
       base_sequence_.store(base.sequence);
       generation_.store(version.generation);
@@ -47,10 +47,11 @@ class WatermarkStore {
  public:
   virtual ~WatermarkStore() = default;
 
-  // The entries of a new array are zero. An existing one is unchanged, since the previous process
-  // of `instance` may still use it.
+  // The entries of a new array are zero. An existing one is unchanged, since another thread or the
+  // previous process of `instance` may still use it.
   virtual StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
                                                uint32_t segment_count) = 0;
+  // Does nothing while this process holds a result of CreateArray for `instance` and `disk`.
   virtual void RemoveArray(uint64_t instance, DiskId disk) = 0;
 };
 
@@ -58,9 +59,8 @@ class WatermarkStore {
 void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool is_final,
                       google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages);
 
-// Sends `reports`, none of which is empty, to the leader. Removes those that it has recorded, also
-// from `store`.
-Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
-                                     std::vector<pb::EarlierWatermarks>& reports);
+// Sends `reports` to the leader. Succeeds once it has recorded all of them.
+Task<Status> ReportEarlierWatermarks(Channel& leader,
+                                     const std::vector<pb::EarlierWatermarks>& reports);
 
 }  // namespace petal

@@ -219,6 +219,7 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     BlockStoreOptions options;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
+    options.defers_background_work = true;
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));
@@ -228,8 +229,9 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     StoreResult store = co_await WaitForStore(loop, pending, timeout, max_operation_time);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
+      HostCounter* const host_update = host_counters.GetCounter((*store)->GetUuid() + " update");
       co_return StorageDevice{device.label, *std::move(store), std::move(pending.device),
-                              closable_layer};
+                              closable_layer, host_update};
     }
     status = store.status();
     if (pending.result.has_value()) pending.device.reset();

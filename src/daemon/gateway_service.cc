@@ -82,6 +82,7 @@ Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
   daemon.watermarks = std::make_shared<HostWatermarks>(memory);
   client.watermark_store = daemon.watermarks;
   if (!client.is_successor) {
+    PETAL_RETURN_IF_ERROR(daemon.watermarks->CheckInstancesHaveEnded(client.exited_instance_ids));
     daemon.watermarks->RestoreFinalArrays(daemon.config.state_directory / kFinalWatermarksFileName);
     client.earlier_watermarks = daemon.watermarks->LoadArrays();
   }

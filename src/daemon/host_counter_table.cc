@@ -9,7 +9,7 @@ namespace {
 
 struct HostCounterEntry {
   // 0 for an unused entry.
-  uint64_t uuid_hash;
+  std::atomic<uint64_t> uuid_hash;
   HostCounter counter;
 };
 
@@ -27,7 +27,8 @@ HostCounter* HostCounterTable::GetCounter(const std::string& store_uuid) {
   }
   auto* entries = reinterpret_cast<HostCounterEntry*>(memory_->GetBytes().data());
   for (HostCounterEntry& entry : std::span(entries, kHostCounterCount)) {
-    if (entry.uuid_hash == 0) entry.uuid_hash = uuid_hash;
+    uint64_t unused_hash = 0;
+    entry.uuid_hash.compare_exchange_strong(unused_hash, uuid_hash);
     if (entry.uuid_hash == uuid_hash) return &entry.counter;
   }
   return nullptr;

@@ -21,7 +21,7 @@ class HostCounterTable {
  private:
   const std::filesystem::path config_path_;
   std::mutex mutex_;
-  // Opened with the first store, so that a process which finds its devices in use replaces nothing.
+  // Opened with the first store. The lock of a device protects its entry from other processes.
   std::optional<HostMemory> memory_;
 };
 

@@ -10,9 +10,9 @@
 
 #include <algorithm>
 #include <cstring>
-#include <map>
+#include <set>
 #include <string>
-#include <thread>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/status.h"
@@ -29,7 +29,8 @@ constexpr std::string_view kSegmentNamePrefix = "petal host memory ";
 constexpr key_t kSegmentKeyPrefix = 'p';
 constexpr int kSegmentKeyHashBits = 24;
 constexpr mode_t kSegmentMode = S_IRUSR | S_IWUSR;
-constexpr Duration kSegmentDetachTimeout = 1s;
+// A segment has the first of this many consecutive keys that was free.
+constexpr uint64_t kSegmentKeyCount = 8;
 // Stopped local clusters must not use up the kernel's default of 4,096 segments.
 constexpr size_t kMaxUnusedSegmentCount = 512;
 
@@ -54,10 +55,12 @@ bool IsPrivateSegment(const shmid_ds& attributes) {
          attributes.shm_segsz > kSegmentNameSize;
 }
 
-void RemoveOrphanedSegments() {
+// A configuration file may be absent only during a restore, or only in this mount namespace.
+void RemoveSurplusSegments() {
   shm_info usage{};
   const int last_index = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&usage));
-  std::multimap<time_t, int> ids_by_open_time;
+  // Whether the configuration exists, the time of the last Open, and the identifier.
+  std::set<std::tuple<bool, time_t, int>> unused_segments;
   for (int index = 0; index <= last_index; ++index) {
     shmid_ds attributes{};
     const int id = shmctl(index, SHM_STAT, &attributes);
@@ -70,48 +73,50 @@ void RemoveOrphanedSegments() {
       name = GetSegmentName(mapping);
     if (!name.starts_with(kSegmentNamePrefix)) continue;
     std::error_code error;
-    if (std::filesystem::exists(name.substr(name.find('\n') + 1), error) || error) {
-      ids_by_open_time.emplace(attributes.shm_ctime, id);
-    } else {
-      shmctl(id, IPC_RMID, nullptr);
-    }
+    const bool has_config =
+        std::filesystem::exists(name.substr(name.find('\n') + 1), error) || error;
+    unused_segments.emplace(has_config, attributes.shm_ctime, id);
   }
-  while (ids_by_open_time.size() > kMaxUnusedSegmentCount) {
-    shmctl(ids_by_open_time.extract(ids_by_open_time.begin()).mapped(), IPC_RMID, nullptr);
+  while (unused_segments.size() > kMaxUnusedSegmentCount) {
+    const auto segment = unused_segments.extract(unused_segments.begin());
+    shmctl(std::get<2>(segment.value()), IPC_RMID, nullptr);
   }
 }
 
-// Returns null unless segment `id` has `name` and `segment_size`, and no other process uses it. A
-// killed process detaches only after it has released its pid file.
-SegmentMapping AttachUnusedSegment(int id, const std::string& name, size_t segment_size) {
-  SegmentMapping mapping = AttachSegment(id, 0);
-  const Time deadline = std::chrono::steady_clock::now() + kSegmentDetachTimeout;
+// Returns null unless segment `id` has `name` and `segment_size`.
+SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segment_size) {
   shmid_ds attributes{};
-  while (mapping != nullptr && shmctl(id, IPC_STAT, &attributes) == 0 &&
-         IsPrivateSegment(attributes) && attributes.shm_segsz == segment_size &&
-         GetSegmentName(mapping) == name) {
-    // IPC_SET updates shm_ctime, the only time that an inspection leaves unchanged.
-    if (attributes.shm_nattch == 1 && shmctl(id, IPC_SET, &attributes) == 0) return mapping;
-    if (std::chrono::steady_clock::now() > deadline) break;
-    std::this_thread::sleep_for(2ms);
+  if (shmctl(id, IPC_STAT, &attributes) != 0 || !IsPrivateSegment(attributes) ||
+      attributes.shm_segsz != segment_size) {
+    return nullptr;
   }
-  return nullptr;
+  SegmentMapping mapping = AttachSegment(id, 0);
+  if (mapping == nullptr || GetSegmentName(mapping) != name) return nullptr;
+  // IPC_SET updates shm_ctime, the only time that an inspection leaves unchanged.
+  shmctl(id, IPC_SET, &attributes);
+  return mapping;
 }
 
 // Also sets `id`.
-StatusOr<SegmentMapping> OpenSegment(key_t key, const std::string& name, size_t segment_size,
-                                     int& id) {
-  const std::string description = fmt::format("shared memory segment {:#x}", key);
-  id = shmget(key, 0, 0);
-  if (id >= 0) {
-    if (SegmentMapping mapping = AttachUnusedSegment(id, name, segment_size)) {
-      spdlog::info("host memory: reusing {}", description);
+StatusOr<SegmentMapping> OpenSegment(const std::string& name, size_t segment_size, int& id) {
+  const uint64_t hash =
+      XXH3_64bits_withSeed(name.data(), name.size(), geteuid()) >> (64 - kSegmentKeyHashBits);
+  key_t free_key = 0;
+  for (uint64_t index = 0; index < kSegmentKeyCount; ++index) {
+    const key_t key = kSegmentKeyPrefix << kSegmentKeyHashBits |
+                      static_cast<key_t>((hash + index) % (uint64_t{1} << kSegmentKeyHashBits));
+    id = shmget(key, 0, 0);
+    if (id < 0 && free_key == 0) free_key = key;
+    if (SegmentMapping mapping = AttachNamedSegment(id, name, segment_size)) {
+      spdlog::info("host memory: reusing shared memory segment {:#x}", key);
       return mapping;
     }
-    shmctl(id, IPC_RMID, nullptr);
   }
-  RemoveOrphanedSegments();
-  id = shmget(key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
+  if (free_key == 0)
+    return absl::ResourceExhaustedError("no key of a shared memory segment is free");
+  RemoveSurplusSegments();
+  const std::string description = fmt::format("shared memory segment {:#x}", free_key);
+  id = shmget(free_key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
   if (id < 0) return MakeFileError("create", description);
   SegmentMapping mapping = AttachSegment(id, 0);
   if (mapping == nullptr) return MakeFileError("attach", description);
@@ -133,17 +138,19 @@ StatusOr<HostMemory> HostMemory::Attach(int id, size_t size) {
   return HostMemory(id, {mapping, mapping.get() + kSegmentNameSize}, size);
 }
 
+bool HostMemory::IsShared() const {
+  shmid_ds attributes{};
+  return id_ >= 0 && (shmctl(id_, IPC_STAT, &attributes) != 0 || attributes.shm_nattch > 1);
+}
+
 HostMemory HostMemory::Open(const std::filesystem::path& config_path, std::string_view layout,
                             size_t size) {
   std::error_code error;
   const std::string name =
       fmt::format("{}{}\n{}", kSegmentNamePrefix, layout,
                   std::filesystem::weakly_canonical(config_path, error).string());
-  const auto hash = static_cast<key_t>(XXH3_64bits_withSeed(name.data(), name.size(), geteuid()) >>
-                                       (64 - kSegmentKeyHashBits));
   int id = -1;
-  const StatusOr<SegmentMapping> mapping = OpenSegment(
-      kSegmentKeyPrefix << kSegmentKeyHashBits | hash, name, kSegmentNameSize + size, id);
+  const StatusOr<SegmentMapping> mapping = OpenSegment(name, kSegmentNameSize + size, id);
   if (mapping.ok()) return {id, {*mapping, mapping->get() + kSegmentNameSize}, size};
 
   spdlog::warn("{}; a crash of this process will count as a reboot of its machine",

@@ -15,10 +15,10 @@ namespace petal {
 class HostMemory {
  public:
   // Returns `size` bytes for the daemon whose node configuration is at `config_path`. They hold
-  // what its last process left, if that has exited and passed the same `layout` and `size`.
-  // Otherwise they are zeros. If the kernel refuses a segment, logs a warning and returns private
-  // memory. Removes the unused segments of configuration files that no longer exist, and the
-  // oldest unused ones beyond 512.
+  // what its earlier processes left, if those passed the same `layout` and `size`, and otherwise
+  // zeros. A killed process may still have them attached. If the kernel refuses a segment, logs a
+  // warning and returns private memory. Removes the unused segments beyond 512: first those of
+  // configuration files that no longer exist, and then the oldest.
   static HostMemory Open(const std::filesystem::path& config_path, std::string_view layout,
                          size_t size);
 
@@ -27,6 +27,8 @@ class HostMemory {
 
   // -1 for private memory.
   int GetId() const { return id_; }
+  // Returns whether another process has the memory attached.
+  bool IsShared() const;
   // Aligned to a page, and valid until the last copy of this object is destroyed.
   MutableByteSpan GetBytes() const { return {data_.get(), size_}; }
 

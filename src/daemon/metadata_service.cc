@@ -74,6 +74,14 @@ class MetadataService final : public Service {
   TaskScope tasks_;
 };
 
+template <typename Witness>
+std::shared_ptr<Witness> OpenWitness(const std::filesystem::path& config_path,
+                                     std::string_view layout) {
+  const auto memory =
+      std::make_shared<HostMemory>(HostMemory::Open(config_path, layout, sizeof(Witness)));
+  return {memory, reinterpret_cast<Witness*>(memory->GetBytes().data())};
+}
+
 StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
     UringLoop& loop, const MetadataConfig& config, const std::filesystem::path& config_path) {
   const auto post_to_loop = [&loop](Callback callback) {
@@ -81,11 +89,9 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
   };
   PETAL_ASSIGN_OR_RETURN(auto storage,
                          paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
-  const auto memory = std::make_shared<HostMemory>(
-      HostMemory::Open(config_path, "metadata 1", sizeof(paxos::CommitWitness)));
   return paxos::AddCommitWitness(
-      std::move(storage),
-      {memory, reinterpret_cast<paxos::CommitWitness*>(memory->GetBytes().data())});
+      std::move(storage), OpenWitness<paxos::CommitWitness>(config_path, "metadata 1"),
+      OpenWitness<paxos::HistoryWitness>(config_path, "metadata history 1"));
 }
 
 MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {

@@ -100,7 +100,8 @@ bool GlobalState::IsSettled(SegmentId id) const {
   const auto& replicas = segment.config.replicas;
   const Homes homes = GetHomes(id);
   return segment.proposal == 0 && segment.config.generation == disk.record.generation() &&
-         segment.config.copy_count == disk.GetCopyCount() && replicas.size() == homes.size() &&
+         segment.config.copy_count == disk.GetCopyCount() &&
+         replicas.size() == disk.GetCopyCount() &&
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
            return entry.IsCurrent() && std::ranges::count(homes, entry.store) != 0 &&
                   entry.incarnation == store_boots.at(entry.store).incarnation;

@@ -1,26 +1,36 @@
 #include "paxos/witnessed_storage.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
 #include "paxos/learner.h"
+#include "paxos/state.pb.h"
 
 namespace petal::paxos {
 namespace {
 
+// Returns an empty history if `member_state` is malformed, which LogStore::Recover reports.
+VoteHistory ParseHistory(const std::string& member_state) {
+  MemberState state;
+  return state.ParseFromString(member_state) ? state.history() : VoteHistory();
+}
+
 // The member state identifies a commit, because it holds the boot nonce and the vote count.
 class WitnessedStorage final : public Storage {
  public:
-  WitnessedStorage(std::unique_ptr<Storage> storage, std::shared_ptr<CommitWitness> witness)
-      : witness_(std::move(witness)), storage_(std::move(storage)) {}
+  WitnessedStorage(std::unique_ptr<Storage> storage, std::shared_ptr<CommitWitness> witness,
+                   std::shared_ptr<HistoryWitness> history)
+      : witness_(std::move(witness)), history_(std::move(history)), storage_(std::move(storage)) {}
 
   StatusOr<StorageImage> Load() override {
     PETAL_ASSIGN_OR_RETURN(StorageImage image, storage_->Load());
     const uint64_t checksum = ComputeChecksum(image.member_state);
+    const VoteHistory history = ParseHistory(image.member_state);
     if (checksum == witness_->durable_checksum || checksum == witness_->pending_checksum) {
       image.is_latest = true;
-      witness_->durable_checksum = checksum;
-    } else if (witness_->durable_checksum != 0) {
+      RecordDurableCommit(checksum, history);
+    } else if (witness_->durable_checksum != 0 && !HasLaterBoot(history)) {
       image.is_latest = false;
     }
     return image;
@@ -28,8 +38,10 @@ class WitnessedStorage final : public Storage {
 
   void Commit(StorageBatch batch, Callback on_durable) override {
     witness_->pending_checksum = ComputeChecksum(batch.member_state);
-    storage_->Commit(std::move(batch), [this, on_durable = std::move(on_durable)]() mutable {
-      witness_->durable_checksum = witness_->pending_checksum.load();
+    VoteHistory history = ParseHistory(batch.member_state);
+    storage_->Commit(std::move(batch), [this, history = std::move(history),
+                                        on_durable = std::move(on_durable)]() mutable {
+      RecordDurableCommit(witness_->pending_checksum, history);
       on_durable();
     });
   }
@@ -39,15 +51,37 @@ class WitnessedStorage final : public Storage {
   }
 
  private:
+  void RecordDurableCommit(uint64_t checksum, const VoteHistory& history) {
+    history_->checksum = 0;
+    if (history_->member_id != history.member_id()) history_->boot_count = history_->vote_count = 0;
+    history_->member_id = history.member_id();
+    // The commits of a refuted image must not let a second, newer image pass.
+    history_->boot_count = std::max<uint64_t>(history_->boot_count, history.boot_count());
+    history_->vote_count = std::max<uint64_t>(history_->vote_count, history.vote_count());
+    history_->checksum = checksum;
+    witness_->durable_checksum = checksum;
+  }
+
+  // Returns whether `history` has a boot that began after the last commit on this host.
+  bool HasLaterBoot(const VoteHistory& history) const {
+    return history_->checksum == witness_->durable_checksum &&
+           history.member_id() == history_->member_id &&
+           history.boot_count() > history_->boot_count &&
+           history.initial_vote_count() >= history_->vote_count;
+  }
+
   std::shared_ptr<CommitWitness> witness_;
+  std::shared_ptr<HistoryWitness> history_;
   std::unique_ptr<Storage> storage_;
 };
 
 }  // namespace
 
 std::unique_ptr<Storage> AddCommitWitness(std::unique_ptr<Storage> storage,
-                                          std::shared_ptr<CommitWitness> witness) {
-  return std::make_unique<WitnessedStorage>(std::move(storage), std::move(witness));
+                                          std::shared_ptr<CommitWitness> witness,
+                                          std::shared_ptr<HistoryWitness> history) {
+  return std::make_unique<WitnessedStorage>(std::move(storage), std::move(witness),
+                                            std::move(history));
 }
 
 }  // namespace petal::paxos

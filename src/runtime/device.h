@@ -18,7 +18,8 @@ namespace petal {
 // the new data.
 //
 // A write or flush fails with ResourceExhausted if the file system or thin pool under the device is
-// full. The caller may then repeat all writes that are not yet durable.
+// full. The caller may then repeat all writes that are not yet durable. A failed flush or durable
+// write may have discarded them, and no other flush reports that.
 class Device {
  public:
   virtual ~Device() = default;

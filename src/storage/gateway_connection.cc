@@ -133,7 +133,7 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
                     record_mask ? GetStructBytes(header) : GetStructBytes(reply), payload);
 }
 
-std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
+std::optional<std::string> ListExtents(Replica& replica, const IoRequest& request, ByteSpan data) {
   if (ListsChanges(request)) return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
@@ -325,9 +325,11 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kRead:
     case IoOperation::kPrepareFill:
       return Read(*replica, request, flags, arrival_time);
-    case IoOperation::kListExtents:
-      return SendReply(channel, store, {tag, result, flags},
-                       AsBytes(ListExtents(*replica, request, data)));
+    case IoOperation::kListExtents: {
+      const std::optional<std::string> extents = ListExtents(*replica, request, data);
+      if (!extents) return SendReply(channel, store, {tag, IoResult::kRetry});
+      return SendReply(channel, store, {tag, result, flags}, AsBytes(*extents));
+    }
     case IoOperation::kRenewLease:
       return SendReply(channel, store, {tag, result, flags}, AsBytes(ReserveSpace(*store, data)));
     case IoOperation::kWrite:
@@ -387,7 +389,7 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
     operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
   };
   if (request.tag.operation == IoOperation::kPrepareFill) {
-    return PrepareFill(store.GetBlocks(), replica.GetId(), blocks, std::move(on_done));
+    return PrepareFill(replica, blocks, std::move(on_done));
   }
   store.GetBlocks().Read(replica.GetId(), request.layer, blocks, std::move(on_done));
 }

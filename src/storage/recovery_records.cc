@@ -1,5 +1,6 @@
 #include "storage/recovery_records.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "storage/store_inventory.h"
@@ -171,10 +172,20 @@ void RecoveryRecords::WriteChanges(StoreRecords& records) {
   });
 }
 
-void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, Responder responder) {
+void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, const pb::Hello& peer,
+                                    Responder responder) {
   for (StoreRecords& records : store_records_) {
     if (records.store.IsRetired() || records.store.GetBlocks().GetUuid() != request.store_uuid())
       continue;
+    // An older release would fence the stores, and then fail to read the state that it has built.
+    const FeatureLevel level = records.store.GetProperties().GetRecoveryHints().feature_level();
+    if (peer.feature_level() < level) {
+      const std::string reason = fmt::format(
+          "the cluster uses feature level {}, but {} supports only level {}; upgrade it", level,
+          peer.name(), peer.feature_level());
+      spdlog::warn("refusing a metadata recovery: {}", reason);
+      return responder.SendStatus(absl::FailedPreconditionError(reason));
+    }
     if (request.lists_only_segments()) return responder.Send(ListSegments(records.store));
     return tasks_.Spawn(AnswerRequest(records, request, std::move(responder)));
   }
@@ -197,6 +208,12 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   } else if (request.has_fence_epoch() || request.has_list_inventory()) {
     if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
     status = co_await ListInventory(records, *result.mutable_inventory());
+  } else if (request.has_drop_replicas()) {
+    if (records.store.GetIncarnation() != 0) {
+      co_return responder.SendStatus(absl::FailedPreconditionError("the device is not fenced"));
+    }
+    for (const pb::SegmentId& id : request.drop_replicas().ids())
+      records.store.DeleteReplica(Decode(id));
   } else {
     // An update that concerned none of its disks is otherwise recorded lazily.
     records.store.GetProperties().Save();

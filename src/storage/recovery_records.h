@@ -29,7 +29,8 @@ class RecoveryRecords {
   void SaveRevocations();
   // Drops the records of disks that have left a store, and repeats failed writes.
   void Sweep();
-  void HandleRequest(const pb::RecoveryRequest& request, Responder responder);
+  void HandleRequest(const pb::RecoveryRequest& request, const pb::Hello& peer,
+                     Responder responder);
 
  private:
   struct StoreRecords {

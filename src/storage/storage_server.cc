@@ -366,14 +366,15 @@ class StorageNode final : public StorageServer,
     if (relayed->has_list_missed() || relayed->has_list_tail() || relayed->has_fetch_records()) {
       return HandlePeerRequest(*relayed, std::move(responder), channel.GetPeer().name());
     }
-    DispatchLeaderRequest(*relayed, std::move(responder));
+    DispatchLeaderRequest(channel, *relayed, std::move(responder));
   }
 
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
-    DispatchLeaderRequest(request, Responder(channel, request));
+    DispatchLeaderRequest(channel, request, Responder(channel, request));
   }
 
-  void DispatchLeaderRequest(const pb::Request& request, Responder responder) {
+  void DispatchLeaderRequest(const Channel& channel, const pb::Request& request,
+                             Responder responder) {
     if (request.has_seal()) {
       tasks_.Spawn(SealReplicas(request.seal(), std::move(responder)));
     } else if (request.has_catch_up()) {
@@ -400,7 +401,7 @@ class StorageNode final : public StorageServer,
       tasks_.Spawn(AnswerIndexQuery(request.measure_snapshots(), std::move(responder),
                                     AnswerMeasureSnapshots));
     } else if (request.has_recovery()) {
-      recovery_records_.HandleRequest(request.recovery(), std::move(responder));
+      recovery_records_.HandleRequest(request.recovery(), channel.GetPeer(), std::move(responder));
     } else if (request.has_measure_load()) {
       tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },

@@ -11,14 +11,27 @@ constexpr int kMaxBootCount = 56;
 // The limit of BlockStore::SetProperties.
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
 
-// `boot` is the last on its device. `counter` may be of an earlier one, if the device has run on
-// another machine since.
-void CompareWithHost(const HostCounter& counter, pb::Boot& boot) {
-  if (boot.commit_counter() < counter.GetCommitCounter()) {
-    boot.set_integrity(pb::Boot::ROLLED_BACK);
-  } else if (boot.id() == counter.GetBootId()) {
-    boot.set_integrity(pb::Boot::COMPLETE);
+// `counter` may be of an earlier boot than the last, if the device has run on another machine
+// since.
+void CompareWithHost(const HostCounter& counter, pb::StoreProperties& properties) {
+  for (pb::Boot& boot : *properties.mutable_boots()) {
+    const bool is_recorded_boot = boot.id() == counter.GetBootId();
+    const bool is_last_boot = &boot == &*properties.boots().rbegin();
+    if (boot.commit_counter() < counter.GetCommitCounter()) {
+      if (is_recorded_boot || is_last_boot) boot.set_integrity(pb::Boot::ROLLED_BACK);
+    } else if (is_recorded_boot && is_last_boot) {
+      boot.set_integrity(pb::Boot::COMPLETE);
+    }
   }
+}
+
+// Returns whether the device predates the host's last boot. Its counter may be the higher one, if
+// that boot has started from an older image. A device forgets a boot only at a later registration.
+bool LacksBootOfHost(const StorageDevice& device, const pb::StoreProperties& properties) {
+  const HostCounter* counter = device.store->GetHostCounter();
+  return counter != nullptr && counter->GetBootId() != 0 && device.host_update != nullptr &&
+         std::ranges::count(properties.boots(), counter->GetBootId(), &pb::Boot::id) == 0 &&
+         properties.highest_epoch() < device.host_update->GetCommitCounter();
 }
 
 }  // namespace
@@ -57,8 +70,9 @@ Status StoreProperties::BeginBoot() {
     pb::Boot& last_boot = *message_.mutable_boots()->rbegin();
     last_boot.set_commit_counter(device_.store->GetCommitCounter());
     if (const HostCounter* counter = device_.store->GetHostCounter())
-      CompareWithHost(*counter, last_boot);
-    if (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE) {
+      CompareWithHost(*counter, message_);
+    if (LacksBootOfHost(device_, message_) ||
+        (device_.store->MayLackCommits() && last_boot.integrity() != pb::Boot::COMPLETE)) {
       last_boot.set_integrity(pb::Boot::ROLLED_BACK);
     }
   }
@@ -80,6 +94,10 @@ pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
   *boot.mutable_last_update() = message_.last_update();
   boot.set_boot_id(message_.boots().rbegin()->id());
   boot.mutable_earlier_boots()->Add(message_.boots().begin(), message_.boots().end() - 1);
+  if (IsRolledBack() && device_.host_update != nullptr && device_.host_update->GetBootId() != 0) {
+    boot.mutable_host_last_update()->set_epoch(device_.host_update->GetCommitCounter());
+    boot.mutable_host_last_update()->set_term_id(device_.host_update->GetBootId());
+  }
   return boot;
 }
 
@@ -89,12 +107,19 @@ void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
   id_ = id;
   incarnation_ = incarnation;
   GetRecoveryHints().set_incarnation(incarnation);
+  const bool was_rolled_back = IsRolledBack();
   message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
+  if (was_rolled_back) StartHostCounter();
   message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
   Save();
 }
 
+bool StoreProperties::IsRolledBack() const {
+  return std::ranges::count(message_.boots(), pb::Boot::ROLLED_BACK, &pb::Boot::integrity) != 0;
+}
+
 void StoreProperties::StartHostCounter() {
+  if (IsRolledBack()) return;
   device_.store->StartHostCounter(message_.boots().rbegin()->id());
 }
 
@@ -112,6 +137,11 @@ void StoreProperties::SetInstallationId(uint64_t installation_id) {
 
 void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
   if (id_ == 0) return;
+  if (HostCounter* host_update = device_.host_update) {
+    if (host_update->GetBootId() != update.term_id())
+      host_update->BeginBoot(update.term_id(), update.epoch());
+    host_update->SetCommitCounter(update.epoch());
+  }
   message_.mutable_last_update()->set_epoch(update.epoch());
   message_.mutable_last_update()->set_term_id(update.term_id());
   // A recovery interprets these two relative to last_update, so they change together.

@@ -6,7 +6,7 @@ from pathlib import Path
 from local_faults import FaultInjector
 from node_control import local_cluster
 
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = 4
 FAULTS_PER_UPGRADED_NODE = 2
 # These use no command that needs FEATURE_LEVEL.
 MIXED_FAULT_NAMES = [

@@ -17,7 +17,8 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PETAL_BINARY = Path(os.environ.get("PETAL_BINARY", REPOSITORY / "build/petal")).resolve()
-RELEASED_VERSIONS = ("0.3.0", "0.4.0", "0.5.0")
+RELEASED_VERSIONS = ("0.3.0", "0.4.0", "0.5.0", "0.6.0")
+MAX_FEATURE_LEVEL = 4
 FIRST_PORT = int(os.environ.get("PETAL_TEST_FIRST_PORT", "12000"))
 PORTS_PER_CLUSTER = 40
 PORT_RANGE_COUNT = 25

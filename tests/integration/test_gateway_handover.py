@@ -204,6 +204,23 @@ def test_old_process_continues_if_its_successor_dies(cluster, runtime_directory,
     run_checked("nbdinfo", uris[0])
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_before_the_commit_ends_only_the_successor(cluster, runtime_directory,
+                                                          signal_number):
+    old_pid = cluster.get_pid("gateway-0")
+    with connect_nbd(cluster.create_attached_disk("a", DISK_SIZE)) as handle:
+        for step in STEPS[1:-1]:
+            with start_handover(cluster, runtime_directory) as proxy:
+                proxy.forward_until(step)
+                proxy.successor.send_signal(signal_number)
+                # The old process may kill it first, after its own timeout.
+                assert proxy.successor.wait(TIMEOUT_SECONDS) in (
+                    (1,) if step == "prepared" else (1, -signal.SIGKILL))
+            handle.pwrite(step.encode(), 0)
+    assert "cannot take over: this process is being stopped" in cluster.read_log("gateway-0")
+    assert cluster.get_pid("gateway-0") == old_pid and is_process_running(old_pid)
+
+
 def test_old_process_kills_a_successor_that_hangs(cluster, runtime_directory):
     with VerifiedLoad([cluster.create_attached_disk("a", DISK_SIZE)]) as load:
         load.wait_for_progress()

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_checked
 
 DATA = random.Random(1).randbytes(MIB)
@@ -62,6 +63,34 @@ def test_encrypted_files_are_refused_with_their_command(cluster, raw_path):
     for version in (1, 2):
         path.write_bytes((b"LUKS\xba\xbe" + struct.pack(">H", version)).ljust(KIB, b"\0") + DATA)
         check_refusal(cluster, path, "the LUKS format")
+
+
+def test_openpgp_message_is_refused_whatever_its_key_type(cluster, raw_path):
+    path = raw_path.with_suffix(".img")
+    # The packet headers of GnuPG 2.2 for a passphrase, an RSA key and an elliptic curve key.
+    session_keys = [b"\x8c\x0d\x04\x09\x03\x02" + DATA[:9], b"\x85\x01\x0c\x03" + DATA[:267],
+                    b"\x84\x5e\x03" + DATA[:93]]
+    for start in [*session_keys, b"".join(reversed(session_keys))]:
+        path.write_bytes((start + b"\xd2\xed\x01" + DATA)[:MIB])
+        check_refusal(cluster, path, "`gpg --decrypt`")
+    path.write_bytes(b"-----BEGIN PGP MESSAGE-----\n\n".ljust(MIB, b"A"))
+    check_refusal(cluster, path, "`gpg --decrypt`")
+
+
+def test_unknown_format_with_a_partial_sector_is_refused(cluster, raw_path):
+    raw_path.write_bytes(IMAGE[:-100])
+    assert "no multiple of 512" in cluster.get_error("disk", "import", raw_path, "vm")
+    cluster.run("disk", "import", raw_path, "vm", "--raw")
+    assert read_disk(cluster, "vm") == IMAGE[:-100] + bytes(100)
+
+
+@mark_known_bug("whole sectors of a raw image without a partition table are a valid image")
+def test_raw_image_that_is_truncated_at_a_sector_is_refused(cluster, raw_path):
+    raw_path.write_bytes(IMAGE[:-512])
+    assert "--expected-size" in cluster.get_error("disk", "import", raw_path, "vm",
+                                                  "--expected-size", len(IMAGE))
+    result = run_with_pipes(cluster, "disk", "import", raw_path, "vm")
+    check_promise(result.returncode != 0, "the truncated image is refused")
 
 
 def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_path):

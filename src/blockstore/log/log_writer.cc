@@ -9,7 +9,7 @@ namespace petal::blockstore {
 constexpr size_t kMaxDurableWriteCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 
-LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
                      const BlockStoreOptions& options, AllocateFunction allocate_overflow_block)
     : loop_(loop),
       device_(device),
@@ -25,7 +25,7 @@ LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
       submit_timer_(loop),
       retry_timer_(loop),
       waiter_timer_(loop),
-      intent_log_(loop, device, store.superblock, store.intent_rings,
+      intent_log_(loop, device_, store.superblock, store.intent_rings,
                   [this](const Status& status) { FinishIntentWrite(status); }),
       intent_policy_(loop, options, [this] { ScheduleSubmit(); }) {
   OpenBatch();
@@ -308,6 +308,7 @@ void LogWriter::WriteBatch() {
   const Batch& batch = batches_.front();
   const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
   for (const WriteBuffer* buffer : buffers) pending_write_count_ += buffer->GetTransfers().size();
+  initial_error_count_ = device_.GetErrorCount();
   needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
   const auto write = needs_flush_ ? &Device::Write : &Device::WriteDurably;
   for (const WriteBuffer* buffer : buffers) {
@@ -341,6 +342,8 @@ void LogWriter::FinishFlush(const Status& status) {
 }
 
 void LogWriter::FinishAttempt() {
+  if (const Status status = device_.CheckErrorsSince(initial_error_count_); !status.ok())
+    RecordError("flush", status);
   if (!health_.ok()) return submit_time_.reset();
   if (!std::exchange(needs_retry_, false)) return FinishBatch();
   retry_timer_.Start(kRetryDelay, [this] { WriteBatch(); });

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "blockstore/byte_codec.h"
+#include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/intent_log.h"
 #include "blockstore/log/intent_policy.h"
 #include "blockstore/log/recovery.h"
@@ -33,7 +34,7 @@ class LogWriter {
   using AllocateFunction = absl::AnyInvocable<std::optional<Location>()>;
 
   // Continues after the last commit of `store`, which must outlive this object.
-  LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+  LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
             const BlockStoreOptions& options, AllocateFunction allocate_overflow_block);
 
   const Status& GetHealth() const { return health_; }
@@ -162,7 +163,7 @@ class LogWriter {
   void RunWaiters();
 
   EventLoop& loop_;
-  Device& device_;
+  FlushMonitor& device_;
   Superblock superblock_;
   std::array<bool, kSuperblockCount> needs_superblock_write_ = {};
   LogLayout& layout_;
@@ -192,6 +193,7 @@ class LogWriter {
   uint64_t required_confirmed_number_ = 0;
   uint64_t pending_write_count_ = 0;
   bool needs_flush_ = true;
+  uint64_t initial_error_count_ = 0;  // Of device_, before the writes of this attempt.
   std::optional<Time> submit_time_;
   Time batch_start_time_;
   std::deque<Waiter> waiters_;

@@ -108,8 +108,14 @@ Status RevokeCredentials(const GlobalOptions& global, const std::string& selecto
     text += fmt::format("Revoked the {} credential {} with serial {}.\n", identity.role,
                         identity.name, FormatSerial(identity.serial));
   }
-  PETAL_RETURN_IF_ERROR(CallAdminBlocking(cluster, request, global.timeout).status());
-  PrintResult(global.json, document, text);
+  // At a repetition, `selector` can also name a newer credential.
+  AssignIdempotencyKey(global, request, fmt::format("revoke {:?} {:?} {}", selector, role, force));
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  if (*global.is_repetition) {
+    PrintRepetition(global);
+  } else {
+    PrintResult(global.json, document, text);
+  }
   return absl::OkStatus();
 }
 

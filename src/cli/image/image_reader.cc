@@ -40,6 +40,7 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
       PETAL_RETURN_IF_ERROR(CheckRawFooter(path, footer));
     }
   }
+  reader.has_expected_size_ = has_expected_size;
   reader.has_size_of_partition_table_ = !reader.size_ && !has_expected_size;
   return reader;
 }
@@ -50,13 +51,14 @@ Status ImageReader::ConvertFrom(const std::string& format) {
   }
   PETAL_ASSIGN_OR_RETURN(file_, ConvertToRaw(file_, path_, format));
   size_ = lseek(file_.Get(), 0, SEEK_END);
+  if (size_ == 0) return absl::InvalidArgumentError(fmt::format("{} is empty", path_.string()));
   return absl::OkStatus();
 }
 
 // `data` is at offset_, and empty at the end.
 Status ImageReader::CheckFormat(std::string_view data) {
   if (offset_ == 0) PETAL_RETURN_IF_ERROR(CheckRawHeader(path_, data));
-  if (size_) return absl::OkStatus();
+  if (size_) return has_expected_size_ ? absl::OkStatus() : CheckRawSize(path_, *size_);
   footer_ += data.substr(data.size() - std::min(data.size(), kImageFooterSize));
   footer_.erase(0, footer_.size() - std::min(footer_.size(), kImageFooterSize));
   return data.empty() ? CheckRawFooter(path_, footer_) : absl::OkStatus();
@@ -64,8 +66,7 @@ Status ImageReader::CheckFormat(std::string_view data) {
 
 StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
   if (size_ && (size != *size_ || lseek(file_.Get(), 0, SEEK_END) != static_cast<off_t>(size))) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} changed its size during the import", path_.string()));
+    return MakeSizeChangeError(path_);
   }
   if (size >= min_size_) return Chunk{size};
   return absl::InvalidArgumentError(

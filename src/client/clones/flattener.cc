@@ -19,9 +19,15 @@ constexpr Duration kRestartDelay = 1s;
 
 void Flattener::Update(const pb::DiskView& view, Generation generation) {
   if (!view.has_flatten_block()) generation = 0;
-  if (std::exchange(generation_, generation) == generation) return;
+  if (generation_ == generation) return;
   tasks_.CancelAll();
   report_task_.CancelAll();
+  // It precedes the release. A shared disk may change its owner more often than kReportInterval.
+  if (generation_ != 0 && view.generation() == generation_ && view.has_flatten_block() &&
+      next_block_ > view.flatten_block()) {
+    report_task_.Spawn(CallLeader(pb::OwnerRequest::ADVANCE_FLATTEN, absl::OkStatus()));
+  }
+  generation_ = generation;
   if (generation == 0) return;
   id_ = view.id();
   next_block_ = view.flatten_block();
@@ -148,7 +154,12 @@ Task<Status> Flattener::FillBlocks(SegmentBlocks part) {
     request.on_done = filled.GetSetter();
     request.fill = fill;
     pipeline_.Submit(request);
-    PETAL_CO_RETURN_IF_ERROR(co_await filled);
+    const Status status = co_await filled;
+    if (absl::IsUnavailable(status)) {
+      co_await Sleep(loop_, kRestartDelay);
+      continue;
+    }
+    PETAL_CO_RETURN_IF_ERROR(status);
     part.blocks.begin = fill->end_block;
   }
   co_return absl::OkStatus();

@@ -164,9 +164,9 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
 
 void RequestPool::SaveState(const std::set<const Request*>& requests_with_segment_writes,
                             pb::SavedPipeline& saved) const {
-  for (const Request& request : requests_.GetObjects()) {
-    if (!request.IsSavable()) continue;
-    SaveRequest(request, requests_with_segment_writes.contains(&request), *saved.add_requests());
+  for (const Request* request : requests_.ListUsedObjects()) {
+    if (!request->IsSavable()) continue;
+    SaveRequest(*request, requests_with_segment_writes.contains(request), *saved.add_requests());
   }
 }
 

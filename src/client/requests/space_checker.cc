@@ -25,6 +25,8 @@ constexpr Duration kMinRefusalDelay = 4s;
 constexpr uint32_t kMaxRefusalDelayDoublings = 3;
 // Other writes can take the space that the leader has granted for one.
 constexpr int kMaxGrantCount = 16;
+// For this long, a grant does not count while other writes of the disk wait for space too.
+constexpr Duration kGrantContentionTimeout = 10s;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 // A whiteout takes about 44 bytes of a device, because the log reserves space for checkpoints.
@@ -246,6 +248,7 @@ Task<> SpaceChecker::RunCheck(Request& request) {
 }
 
 Task<Status> SpaceChecker::ClaimSpace(Request& request) {
+  const Time contention_deadline = context_.GetLoop().GetTime() + kGrantContentionTimeout;
   for (int attempt = 1;; ++attempt) {
     SpaceClaims missing_claims;
     const Status status = co_await ClaimGrantedSpace(request, missing_claims);
@@ -255,6 +258,8 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
       const bool has_other_claims = std::ranges::any_of(
           missing_claims, [](const SpaceClaim& claim) { return claim.store->claimed_bytes != 0; });
       const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
+      if (has_space && requests_.size() > 1 && context_.GetLoop().GetTime() < contention_deadline)
+        --attempt;
       if (has_space) continue;
       // The leader counts the claims of writes in flight twice once their data is stored.
       if (has_other_claims) {

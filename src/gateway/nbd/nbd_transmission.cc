@@ -284,10 +284,10 @@ void NbdTransmission::EndExecution(NbdOperation& operation) {
 }
 
 void NbdTransmission::ReleaseExecutionShare() {
-  for (NbdOperation& operation : resources_.operations.GetObjects()) {
-    if (operation.executor != this) continue;
-    EndExecution(operation);
-    if (operation.ticket) operation.ticket->MarkWaitingForClient();
+  for (NbdOperation* operation : resources_.operations.ListUsedObjects()) {
+    if (operation->executor != this) continue;
+    EndExecution(*operation);
+    if (operation->ticket) operation->ticket->MarkWaitingForClient();
   }
   ResumeWaiters();
 }

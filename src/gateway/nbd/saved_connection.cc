@@ -96,7 +96,8 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
     save_request(*current_request_);
   }
   if (IsIdle()) return;
-  for (const NbdOperation& operation : resources_.operations.GetObjects()) {
+  for (const NbdOperation* used : resources_.operations.ListUsedObjects()) {
+    const NbdOperation& operation = *used;
     if (operation.owner != this || &operation == receiving_operation_) continue;
     pb::SavedNbdRequest::Operation& entry = *save_request(*operation.request)->add_operations();
     entry.set_offset(operation.offset);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "metadata/commands/clone_commands.h"
@@ -16,6 +17,7 @@
 #include "metadata/commands/restore_commands.h"
 #include "metadata/commands/snapshot_group_commands.h"
 #include "protocol/conversions.h"
+#include "protocol/required_feature.h"
 
 namespace petal {
 namespace {
@@ -83,7 +85,12 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
   }
   SegmentConfig config = Decode(change.config());
   if (OmitsAcknowledgedWrites(*segment, config)) return false;
-  if (config.generation != disk.record.generation() || !config.HasOtherCurrentReplica(0))
+  // See PlanTailMember. The view of such a config names no owner, and admits no write.
+  const bool precedes_takeover = state.feature_level >= kFeatureLevelV07 &&
+                                 segment->proposal != 0 &&
+                                 config.generation == segment->config.generation;
+  if ((config.generation != disk.record.generation() && !precedes_takeover) ||
+      !config.HasOtherCurrentReplica(0))
     return false;
   for (const ReplicaEntry& entry : config.replicas) {
     // A state that rests on what a store reported does not outlive that store's boot.
@@ -208,6 +215,14 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
   }
 }
 
+// Returns the key of the snapshot that a valid `request` deletes. It must outlive the snapshot, or
+// a repetition would create another one.
+std::optional<uint64_t> FindCreationKey(const GlobalState& state, const pb::AdminRequest& request) {
+  if (!request.has_delete_snapshot() || state.feature_level < kFeatureLevelV07) return std::nullopt;
+  const pb::AdminRequest::DeleteSnapshot& deletion = request.delete_snapshot();
+  return state.FindDisk(deletion.disk())->FindSnapshot(deletion.snapshot())->idempotency_key();
+}
+
 }  // namespace
 
 pb::Command MakeAdminCommand(const pb::AdminRequest& request) {
@@ -229,8 +244,10 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
   if (state.HasSeenKey(key)) return Mutation();
   PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));
   if (!mutation) return mutation;
-  return Mutation([key, mutation = std::move(mutation)](GlobalState& target) {
+  const std::optional<uint64_t> creation_key = FindCreationKey(state, command.request());
+  return Mutation([key, creation_key, mutation = std::move(mutation)](GlobalState& target) {
     mutation(target);
+    if (creation_key && !target.HasSeenKey(*creation_key)) target.RememberKey(*creation_key);
     target.RememberKey(key);
   });
 }
@@ -264,10 +281,7 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
 }
 
 Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature) {
-  if (state.feature_level >= level) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} needs feature level {}, but the cluster has level {}; finish upgrading every node",
-      feature, level, state.feature_level));
+  return CheckFeatureLevel({level, feature}, state.feature_level);
 }
 
 Status ValidateName(const char* kind, const std::string& name) {

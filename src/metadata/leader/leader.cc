@@ -188,6 +188,7 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
 
 Task<CallResult> Leader::HandleAdminRequest(std::shared_ptr<Channel> client,
                                             pb::AdminRequest request) {
+  PETAL_CO_RETURN_IF_ERROR(feature_gate_.CheckAdminRequest(client->GetPeer(), request));
   if (request.has_trust_servers()) PETAL_CO_RETURN_IF_ERROR(proof_.TakeTrustedMembers(request));
   PETAL_CO_RETURN_IF_ERROR(proof_.AdmitRequest(request));
   CallResult result = pb::Response();

@@ -61,7 +61,7 @@ class Leader final : private StateObserver {
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
   StateProof proof_{context_, monitor_, servers_, gateways_};
-  BackupWriter backup_writer_{context_, servers_};
+  BackupWriter backup_writer_{context_, monitor_, servers_};
   LastServerFinder last_servers_{context_, monitor_, gateways_};
   FailureDetector detector_;
   Reconciler reconciler_;

@@ -105,6 +105,13 @@ void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
   if (pass.skips_up_devices) std::erase_if(slots, is_up);
   std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, pass.eligibility); });
   MoveInParts(model, position, slots, pass.eligibility, bisection_count);
+  // The two-copy disks of a ring do not wait for a third server.
+  const size_t three_copy_count = std::erase_if(slots, [&](DiskSlot slot) {
+    return model.disks[slot.disk].original->copy_count > kMinCopyCount;
+  });
+  std::erase_if(slots,
+                [&](DiskSlot slot) { return !model.stores[model.GetStore(slot)].is_leaving; });
+  if (three_copy_count != 0) MoveInParts(model, position, slots, pass.eligibility, bisection_count);
   if (pass.eligibility != kLastResort || bisection_count == kMaxBisectionsPerCall) return;
   for (const DiskSlot slot : ListLeavingSlots(model, position)) {
     if (!is_up(slot)) MoveToFullSibling(model, slot);

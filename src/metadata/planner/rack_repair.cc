@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <optional>
 
 #include "metadata/planner/home_spread.h"
@@ -9,6 +10,8 @@ namespace {
 
 // Each search takes O(servers).
 constexpr int kMaxSearchesPerStep = 256;
+// RealignRing copies the model. Among more servers, single moves have enough legal targets.
+constexpr size_t kMaxRealignedServerCount = 16;
 
 // With two racks, one move cannot remove an isolated conflict: a whole run of positions has to
 // change rack. Returns which ones do, for the alternation that is nearer to the present ring.
@@ -28,6 +31,40 @@ std::vector<bool> FindMisalignedSlots(const ClusterModel& model, const Ring& rin
   const size_t misaligned_count = std::count(is_misaligned.begin(), is_misaligned.end(), true);
   if (2 * misaligned_count > slot_count) is_misaligned.flip();
   return is_misaligned;
+}
+
+// Moves all misaligned positions of `ring` to the other rack, or none. In small racks, each single
+// move could make a server its own neighbor.
+void RealignRing(ClusterModel& model, RingIndex ring, const std::vector<bool>& is_misaligned) {
+  if (std::ranges::count(is_misaligned, true) == 0 ||
+      model.server_count > kMaxRealignedServerCount || model.GetMoveCount() != 0 ||
+      std::ranges::any_of(model.servers, &Server::is_busy) ||
+      model.rings[ring].disks.size() * is_misaligned.size() > kMaxMovesPerCall) {
+    return;
+  }
+  ClusterModel trial = model;
+  const std::vector<ServerIndex>& members = trial.rings[ring].servers;
+  for (uint32_t slot = 0; slot < members.size(); ++slot) {
+    if (!is_misaligned[slot]) continue;
+    const uint32_t rack = trial.servers[members[slot]].rack;
+    const auto get_rank = [&](const Server& server) {
+      const bool is_target = server.rack != rack && server.free_bytes[kOptional] >= 0;
+      return std::pair(!is_target, is_target ? server.load / server.capacity : 0);
+    };
+    const auto target = std::ranges::min_element(trial.servers, {}, get_rank);
+    const Position position = {ring, slot};
+    if (target->rack == rack || !MoveToServer(trial, position, ListSlots(trial, position),
+                                              target - trial.servers.begin(), kOptional)) {
+      return;
+    }
+  }
+  // An odd ring keeps one conflict, which must be between two servers.
+  if (members.front() == members.back()) return;
+  if (trial.rings[ring].copy_count > kMinCopyCount &&
+      CountRingDefects(trial, trial.rings[ring]) > CountRingDefects(model, model.rings[ring])) {
+    return;
+  }
+  model = std::move(trial);
 }
 
 }  // namespace
@@ -57,6 +94,7 @@ void RepairRacks(ClusterModel& model) {
                                  : CountRackConflicts(model, position, target) < conflict_count;
           });
     }
+    RealignRing(model, ring, is_misaligned);
   }
 }
 

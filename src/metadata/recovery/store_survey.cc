@@ -71,8 +71,8 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
                         known->second.server.address(), server.address()));
         continue;
       }
-      const SurveyedStore& surveyed =
-          silent_stores_[store.uuid()] = {server, store, channel.GetPeerSerial()};
+      const SurveyedStore& surveyed = silent_stores_[store.uuid()] = {
+          server, store, channel.GetPeerSerial(), peer.feature_level()};
       if (store.has_failed()) continue;
       if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore(surveyed));
     }
@@ -178,6 +178,16 @@ Task<Status> StoreSurvey::ListInventories(SurveyedStores& stores) {
   pb::RecoveryRequest action;
   action.set_list_inventory(true);
   return FetchInventories(stores, std::move(action));
+}
+
+Task<Status> StoreSurvey::DropReplicas(const SurveyedStore& store,
+                                       pb::RecoveryRequest::Segments segments) {
+  pb::RecoveryRequest action;
+  *action.mutable_drop_replicas() = std::move(segments);
+  const CallResult result = co_await CallStore(store, std::move(action));
+  if (result.ok()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(fmt::format("cannot delete the superseded replicas of {}: {}",
+                                               store.GetName(), GetMessage(result.status())));
 }
 
 Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch) {

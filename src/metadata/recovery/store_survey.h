@@ -47,6 +47,8 @@ class StoreSurvey {
   Task<Status> ListInventories(SurveyedStores& stores);
   // Fences each of `stores`, and sets its inventory.
   Task<Status> FenceStores(SurveyedStores& stores, Epoch fence_epoch);
+  // `store` must be fenced. Succeeds once the deletion is durable.
+  Task<Status> DropReplicas(const SurveyedStore& store, pb::RecoveryRequest::Segments segments);
 
  private:
   void HandleRequest(Channel& channel, const pb::Request& request);

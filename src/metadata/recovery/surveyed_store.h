@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/feature_level.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
@@ -31,6 +32,8 @@ struct SurveyedStore {
   pb::RegisterServer::Store description;
   // Of its server's credential.
   uint64_t serial = 0;
+  // The highest that its server supports.
+  FeatureLevel max_feature_level = 0;
   pb::RecoveryHints hints;
   // Empty until the store has listed its content.
   pb::StoreInventory inventory;

@@ -13,17 +13,6 @@ bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
 
-const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version) {
-  const ReplicaReport* source_replica = nullptr;
-  for (const ReplicaReport& report : evidence.reports) {
-    if (MeetsRequirement(report,
-                         source_replica == nullptr ? version : source_replica->progress.last)) {
-      source_replica = &report;
-    }
-  }
-  return source_replica;
-}
-
 const ReplicaReport* FindDeferredMerge(const SealEvidence& evidence) {
   const auto report = std::ranges::find_if(evidence.reports, &ReplicaReport::deferred_merge_source);
   return report == evidence.reports.end() ? nullptr : &*report;
@@ -77,6 +66,17 @@ const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store) {
     if (report.store == store) return &report;
   }
   return nullptr;
+}
+
+const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version) {
+  const ReplicaReport* source_replica = nullptr;
+  for (const ReplicaReport& report : evidence.reports) {
+    if (MeetsRequirement(report,
+                         source_replica == nullptr ? version : source_replica->progress.last)) {
+      source_replica = &report;
+    }
+  }
+  return source_replica;
 }
 
 bool HasAllOlderData(const ReplicaProgress& progress) {

@@ -62,10 +62,15 @@ struct CatchUpStep {
   Kind kind = Kind::kReplay;
   // See pb::CatchUp::earlier_sources. Each store has its last version.
   std::vector<std::pair<StoreId, Version>> earlier_sources;
+  // See pb::CatchUp::run_start.
+  std::optional<Version> run_start;
 };
 
 // Null if `store` has not reported.
 const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store);
+
+// Returns the most advanced complete replica at `version` or above; null if there is none.
+const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version);
 
 // Returns false during a full copy.
 bool HasAllOlderData(const ReplicaProgress& progress);

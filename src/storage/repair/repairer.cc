@@ -150,7 +150,7 @@ Task<Status> Repairer::CopyTrims(std::vector<BlockRange> ranges) {
       return !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
                          1);
     });
-    std::erase_if(records, [](const BlockRecord& each) { return each.kind != RecordKind::kZero; });
+    std::erase_if(records, [](const BlockRecord& each) { return !IsTrim(each.kind); });
     if (!batch.replacements.empty()) {
       MarkCovered("repair.trims_first");
       PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch));
@@ -217,12 +217,7 @@ void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& 
       tombstones.push_back({block, layer, RecordKind::kZero});
     }
   }
-  const auto get_key = [](const BlockRecord& record) {
-    return std::pair(record.block, record.layer);
-  };
-  std::vector<BlockRecord> combined;
-  std::ranges::set_union(records, tombstones, std::back_inserter(combined), {}, get_key, get_key);
-  records = std::move(combined);
+  records = UniteRecords(records, tombstones);
 }
 
 Status Repairer::CheckPosition(const InstallBatch& batch, Version position) const {

@@ -53,16 +53,6 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
-// An abandoned write may have replaced the last intact copy, on this store or on a replica that has
-// not synced since.
-Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
-                                       std::vector<BlockRecord>& damaged) {
-  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
-  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
-  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
-  co_return co_await RestoreBatch(store, segment, records, damaged);
-}
-
 Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& source,
                                     SegmentId segment, std::vector<BlockRecord>& damaged) {
   pb::Request request;
@@ -79,6 +69,14 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
 }
 
 }  // namespace
+
+Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
+  co_return co_await RestoreBatch(store, segment, records, damaged);
+}
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        UnprovenContent unproven_content,
@@ -247,8 +245,7 @@ Task<> BlockRepairer::Run() {
     is_in_pass_ = false;
     has_groups_ = has_groups_ && HasDamage();
     replica_.UpdateReport();
-    const Duration max_delay =
-        conclusive_pass_count_ >= kLostPassCount ? kMaxLostRetryDelay : kMaxRetryDelay;
+    const Duration max_delay = IsLost() ? kMaxLostRetryDelay : kMaxRetryDelay;
     if (HasDamage()) SchedulePass(std::clamp(2 * retry_delay_, kMinRetryDelay, max_delay));
   }
 }
@@ -268,6 +265,18 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   blocks.ReadRecords(replica.GetId(), ranges, Tombstones::kHidingData, read.GetSetter());
   PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
   co_return ListDamagedRecords(result);
+}
+
+Task<Status> VisitDamagedRecords(const Replica& replica, RangeSet blocks, DamageVisitor visit) {
+  while (!blocks.IsEmpty()) {
+    std::vector<BlockRange> ranges =
+        blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
+    PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                              co_await FindDamagedRecords(replica, ranges));
+    PETAL_CO_RETURN_IF_ERROR(co_await visit(damaged));
+    for (const BlockRange range : ranges) blocks.Remove(range);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<> BlockRepairer::VerifySuspectBlocks() {
@@ -314,13 +323,15 @@ Task<> BlockRepairer::RunPass() {
   unrestored_count_ = unrestored_count;
 }
 
+bool BlockRepairer::IsLost() const { return conclusive_pass_count_ >= kLostPassCount; }
+
 void BlockRepairer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
   if (!HasDamage()) return;
   is_reported_ = pass_count_ != 0;
   pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();
   *damage.mutable_segment() = Encode(replica_.GetId());
   damage.set_block_count(unrestored_count_);
-  damage.set_is_lost(conclusive_pass_count_ >= kLostPassCount);
+  damage.set_is_lost(IsLost());
   damage.set_is_unreadable(answered_pass_count_ >= kLostPassCount);
 }
 

@@ -149,7 +149,8 @@ Task<uint64_t> Scrubber::AdvancePass() {
   const SegmentId segment = replica->GetId();
   if (segment != Decode(state_.segment())) state_.clear_next_block();
   *state_.mutable_segment() = Encode(segment);
-  if (state_.next_block() == 0) is_equal_so_far_ = true;
+  const bool is_first_step = state_.next_block() == 0;
+  if (is_first_step) is_equal_so_far_ = true;
 
   const StatusOr<Step> result = co_await RunStep(segment, state_.next_block());
   const Step step = result.value_or(Step{.end_block = kSegmentBlockLimit});
@@ -161,7 +162,8 @@ Task<uint64_t> Scrubber::AdvancePass() {
     *state_.mutable_segment() = Encode(SegmentId{segment.disk, segment.index + 1});
     state_.clear_next_block();
   }
-  co_return std::max<uint64_t>(1, step.data_block_count);
+  // Only replicas and their data earn credit, so the other records cost none.
+  co_return std::max<uint64_t>(is_first_step ? 1 : 0, step.data_block_count);
 }
 
 void Scrubber::HandleRequest(const pb::ScrubCursor& request, Responder responder) {
@@ -268,7 +270,7 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
     budget.RecordTransfer(kRead, kUrgency, result.records.size(), loop_.GetTime() - start_time);
 
     for (const BlockRecord& record : result.records) {
-      if (record.kind != RecordKind::kZero && record.kind != RecordKind::kLost)
+      if (record.kind == RecordKind::kData || record.kind == RecordKind::kDamaged)
         ++step.data_block_count;
       if (IsUnreadable(record.kind)) damaged.push_back(record);
     }

@@ -16,7 +16,10 @@ class SimulatedWatermarkStore final : public WatermarkStore {
       array = {std::make_unique<StoredWatermark[]>(segment_count), segment_count};
     return array.entries;
   }
-  void RemoveArray(uint64_t instance, DiskId disk) override { arrays_.erase({instance, disk}); }
+  void RemoveArray(uint64_t instance, DiskId disk) override {
+    const auto array = arrays_.find({instance, disk});
+    if (array != arrays_.end() && array->second.entries.use_count() == 1) arrays_.erase(array);
+  }
   void RemoveAllArrays() { arrays_.clear(); }
   StoredWatermark& GetFirstEntry() { return arrays_.begin()->second.entries[0]; }
 

@@ -29,7 +29,10 @@ class SimulatedPaxosStorage {
   void RestoreImage(paxos::StorageImage image) { image_ = std::move(image); }
   void Wipe() { RestoreImage({}); }
   // As after a reboot, nothing vouches for the image at the next Open.
-  void ClearHostMemory() { witness_ = std::make_shared<paxos::CommitWitness>(); }
+  void ClearHostMemory() {
+    witness_ = std::make_shared<paxos::CommitWitness>();
+    history_ = std::make_shared<paxos::HistoryWitness>();
+  }
 
   uint64_t GetCommitCount() const { return commit_count_; }
 
@@ -38,6 +41,7 @@ class SimulatedPaxosStorage {
 
   paxos::StorageImage image_;
   std::shared_ptr<paxos::CommitWitness> witness_ = std::make_shared<paxos::CommitWitness>();
+  std::shared_ptr<paxos::HistoryWitness> history_ = std::make_shared<paxos::HistoryWitness>();
   Duration min_latency_ = 200us;
   Duration max_latency_ = 2ms;
   uint64_t commit_count_ = 0;

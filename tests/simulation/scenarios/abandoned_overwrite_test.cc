@@ -110,8 +110,7 @@ class AbandonedOverwriteDuringUpgradeTest : public MirrorScenario {
       : MirrorScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 };
 
-TEST_F(AbandonedOverwriteDuringUpgradeTest, KnownBugBlockIsLostDuringAnUpgrade) {
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+TEST_F(AbandonedOverwriteDuringUpgradeTest, BlockIsRestored) {
   CorruptFirstBlock(*right_);
   ASSERT_OK(WriteToOneReplica(*left_, *right_));
   left_->PowerOff();
@@ -122,33 +121,42 @@ TEST_F(AbandonedOverwriteDuringUpgradeTest, KnownBugBlockIsLostDuringAnUpgrade) 
   ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize, kStripeSize}));
   left_->Start();
   simulation_.RunFor(10s);
-  const Status status = RunRequest(kReadFirstBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+  ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
-using AdoptedWriteTest = MirrorScenarioWithServers<4>;
+// The parameter is whether the owner changes, so that the merge ends under the seal.
+class MergedOverwriteTest : public MirrorScenarioWithServers<3>,
+                            public testing::WithParamInterface<bool> {};
 
-// A new owner keeps an unacknowledged write that only the survivor has, and serves before the spare
-// has copied it.
-TEST_F(AdoptedWriteTest, KnownBugDamageBeforeTheSecondCopyLosesTheBlock) {
-  constexpr uint64_t kOffset = kDiskSize - kStripeSize - kBlockSize;
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
-  right_->Kill();
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_) network_.BlockLink(GetGateway(0).GetName(), node.GetName());
-  }
-  ASSERT_FALSE(RunRequest({RequestKind::kWrite, kOffset}, 10ms).ok());
+INSTANTIATE_TEST_SUITE_P(Sealed, MergedOverwriteTest, testing::Bool());
+
+TEST_P(MergedOverwriteTest, BlockIsRestoredFromTheReplacedData) {
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  left_->PowerOff();
   CrashOwner();
   for (const StorageNode& node : cluster_.GetStorageNodes())
-    network_.SetLinkLatency(node.GetName(), left_->GetName(), 20ms);
+    network_.SetLinkLatency(node.GetName(), right_->GetName(), 50ms);
   GetGateway(0).Start();
-  simulation_.RunFor(1s);
-  ASSERT_OK(RunRequest({RequestKind::kRead, kOffset}, 100ms));
-  CorruptBlock(*left_, /*write=*/2, kOffset);
+  // The spare copies the damaged record.
+  ASSERT_OK(cluster_.WaitForMark("repair.damaged_source"));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+  StorageNode& spare = *FindReplica("syncing");
+  right_->Kill();
+  if (GetParam()) {
+    GetGateway(0).Kill();
+    GetGateway(0).Start();
+  }
+  // After a restart, the spare asks for the damaged block only under the next config.
+  spare.Kill();
+  spare.Start();
+  simulation_.RunFor(3s);
+  left_->Start();
+  ASSERT_OK(WaitForState(*left_, "current"));
+  EXPECT_TRUE(HasReached("repair.merge_with_abandoned_write"));
+  EXPECT_EQ(HasReached("repair.merge_deferred"), !GetParam());
   right_->Start();
-  simulation_.RunFor(70s);
-  const Status status = RunRequest({RequestKind::kRead, kOffset});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+  ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
 // Two servers whose drives have little more free space than the reserve for overwrites.

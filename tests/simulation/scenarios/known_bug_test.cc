@@ -125,7 +125,8 @@ TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   // The recovered disk has no owner, and gateway-1 acquires it first.
   GetGateway(0).Pause();
   replica.Start();
-  ASSERT_OK(RecoverAndStart());
+  // The recovery would otherwise wait for gateway-0, as a witness of the restarted server.
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   ASSERT_OK(ReadDisk(1));
   GetGateway(0).Start();
   ASSERT_OK(ReadDisk());

@@ -112,6 +112,28 @@ TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfEveryMemberHasRestarted)
   ExpectRecoveredDiskToWait("disk recover");
 }
 
+TEST_F(RecoveryWitnessTest, WatermarkOfTheStateRevealsImagesOfBothMembers) {
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->RestoreImage(node == left_ ? left_image : right_image);
+  }
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  simulation_.RunFor(10s);
+  const MetadataNode::Image state = cluster_.GetMetadataNodes()[0].SaveImage();
+  DestroyMetadata();
+  cluster_.GetMetadataNodes()[0].RestoreImage(state);
+  ExpectRecoveredDiskToWait("disk recover");
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/false));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(ReadDisk());
+}
+
 // The parameter is whether the owner's process exits before the recovery.
 class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
 
@@ -133,6 +155,58 @@ TEST_P(InheritedWriteTest, OwnerThatHasOnlyReadRevealsImagesOfBothMembers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Owners, InheritedWriteTest, testing::Bool());
+
+// The parameter is the gateway that attaches the disk after the image. Only gateway-0 has had it.
+class StoppedGatewayTest : public RecoveryWitnessTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StoppedGatewayTest, RecoveryWaitsForAGatewayThatNoDeviceNamesAsAttached) {
+  GatewayNode& gateway = GetGateway(GetParam());
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  // The backup then lists the gateways.
+  if (GetParam() != 0) simulation_.RunFor(21s);
+  StopCleanly(*left_);
+  const StorageNode::Image image = left_->SaveImage();
+  StopCleanly(*right_);
+  left_->Start();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: '" + gateway.GetName() + "'"));
+  ASSERT_OK(cluster_.RunRequest(gateway, "disk", kWriteFirstBlock));
+  gateway.Kill();
+  DestroyMetadata();
+  left_->PowerOff();
+  left_->RestoreImage(image);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_THAT(GetMessage(RecoverAndStart()),
+              HasSubstr("only " + gateway.GetName() + " can confirm"));
+  gateway.Start();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("disk recover")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, StoppedGatewayTest, testing::Values(0, 1));
+
+TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfAnImageHasNoDisk) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("delete_disk", "name: 'disk'"));
+  simulation_.RunFor(12s);
+  const StorageNode::Image image = left_->SaveImage();
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 1048576 slot_count: 2"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'new' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "new", kWriteFirstBlock));
+  right_->Pause();
+  for (int count = 0; count < 2; ++count)
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "new", kWriteFirstBlock));
+  GetGateway(0).Kill();
+  DestroyMetadata();
+  left_->PowerOff();
+  left_->RestoreImage(image);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_THAT(GetMessage(RecoverAndStart()), HasSubstr("only gateway-0 can confirm"));
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("disk recover")));
+}
 
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/false));

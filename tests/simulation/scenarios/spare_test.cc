@@ -345,6 +345,10 @@ TEST_F(HeldSpareTest, SpareOfALostOwnerCopiesOnlyAfterTheHold) {
   FailRack();
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(WriteDisk(1));
+  // The takeover has copied only the last writes of the lost owner.
+  EXPECT_TRUE(HasReached("repair.tail_copy"));
+  EXPECT_FALSE(HasReached("repair.delta") || HasReached("repair.full_copy"));
+  GetCoverageCounts().erase("repair.fetch");
   ExpectCopiesOnlyAfterTheHold();
 }
 

@@ -1,4 +1,3 @@
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
@@ -39,10 +38,7 @@ Status RunCloneCreation(Run& run) {
                                                   run.admin_workload.DrawCopyCount()))
             .status();
   }
-  // Earlier episodes may have left too few servers for a new disk.
-  const bool lacks_servers =
-      absl::StrContains(status.message(), "storage servers that are not leaving");
-  if (!LacksSpace(run, status) && !lacks_servers) PETAL_RETURN_IF_ERROR(status);
+  if (!LacksSpace(run, status) && !LacksServers(status)) PETAL_RETURN_IF_ERROR(status);
   return run.AttachEverything();
 }
 

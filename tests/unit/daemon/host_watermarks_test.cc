@@ -44,8 +44,30 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
     HostWatermarks rebooted(HostMemory::Open(path, HostWatermarks::kMemoryLayout, 4 * kKiB));
     rebooted.RestoreFinalArrays(path);
     EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
-    EXPECT_FALSE(std::filesystem::exists(path));
   }
+  // A second reboot may precede the report to a leader.
+  EXPECT_TRUE(std::filesystem::exists(path));
+  store.RemoveArray(kInstance, /*disk=*/1);
+  ASSERT_TRUE(store.SaveFinalArrays(path).ok());
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(HostWatermarksTest, ArraysSurviveASuccessorThatOutlivesItsPredecessor) {
+  HostWatermarks successor = OpenStore();
+  successor.CreateArray(kInstance, /*disk=*/1, 1).value()[0].Store({3, 4});
+  HostWatermarks restarted = OpenStore();
+  EXPECT_EQ(restarted.CheckInstancesHaveEnded({kInstance}), absl::OkStatus());
+  EXPECT_EQ(restarted.LoadArrays().size(), 1);
+}
+
+TEST_F(HostWatermarksTest, MemoryOfAnInstanceThatMayRunIsRefused) {
+  {
+    HostWatermarks running = OpenStore();
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({})));
+    ASSERT_TRUE(running.CreateArray(kInstance, /*disk=*/1, 1).ok());
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({kInstance + 1})));
+  }
+  EXPECT_EQ(OpenStore().CheckInstancesHaveEnded({}), absl::OkStatus());
 }
 
 TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
@@ -53,14 +75,31 @@ TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
   EXPECT_EQ(OpenStore().CreateArray(kInstance, /*disk=*/1, 2).value()[1].Load(), (Version{3, 4}));
 }
 
-TEST_F(HostWatermarksTest, RemovedArrayIsReusedOnlyAfterItsRelease) {
+TEST_F(HostWatermarksTest, ArrayIsRemovedAndReusedOnlyAfterItsLastUser) {
   HostWatermarks store = OpenStore();
   WatermarkArray array = store.CreateArray(kInstance, /*disk=*/1, 200).value();
   array[199].Store({1, 1});
+  // Another thread opens the disk as the parent of a clone, and closes it.
+  ASSERT_TRUE(store.CreateArray(kInstance, /*disk=*/1, 200).ok());
   store.RemoveArray(kInstance, /*disk=*/1);
+  EXPECT_EQ(store.LoadArrays().size(), 1);
   EXPECT_TRUE(absl::IsResourceExhausted(store.CreateArray(kInstance, /*disk=*/2, 200).status()));
   array = nullptr;
+  store.RemoveArray(kInstance, /*disk=*/1);
   EXPECT_EQ(store.CreateArray(kInstance, /*disk=*/2, 200).value()[199].Load(), Version());
+}
+
+// A gateway of release 0.6.0 can store to a record that it has freed.
+TEST_F(HostWatermarksTest, SuccessorDoesNotReuseARecordThatItsPredecessorMayWrite) {
+  const HostMemory memory =
+      HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB);
+  HostWatermarks predecessor(memory);
+  StoredWatermark* const entry = predecessor.CreateArray(kInstance, /*disk=*/1, 1).value().get();
+  predecessor.RemoveArray(kInstance, /*disk=*/1);
+  HostWatermarks successor(HostMemory::Attach(memory.GetId(), 4 * kKiB).value());
+  const WatermarkArray array = successor.CreateArray(kInstance, /*disk=*/2, 1).value();
+  entry->Store({3, 4});
+  EXPECT_EQ(array[0].Load(), Version());
 }
 
 }  // namespace

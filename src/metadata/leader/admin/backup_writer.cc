@@ -20,7 +20,10 @@ constexpr Duration kIntervalPerByte = 20us;
 
 // A change of this value starts a backup after the minimum interval.
 auto SummarizeDirectory(const GlobalState& state) {
-  return std::tuple(state.last_store_id, state.stores.size(), state.last_disk_id,
+  // A recovery waits for the gateways as witnesses, but for no library client.
+  const auto gateway_count = std::ranges::count_if(
+      state.gateways, [](const auto& entry) { return !entry.second.uri_template().empty(); });
+  return std::tuple(gateway_count, state.last_store_id, state.stores.size(), state.last_disk_id,
                     state.disks.size(), state.revoked_serials.size(),
                     state.absent_replicas.GetConflicts().size());
 }
@@ -35,8 +38,9 @@ size_t CountConnectedServers(const ServerSessions& servers) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
-    : context_(context), servers_(servers) {
+BackupWriter::BackupWriter(LeaderContext& context, const StoreMonitor& monitor,
+                           ServerSessions& servers)
+    : context_(context), monitor_(monitor), servers_(servers) {
   tasks_.Spawn(RunBackups());
 }
 
@@ -46,6 +50,12 @@ Future<bool> BackupWriter::RequestBackup() {
   AnswerRequests(saved_epoch_, /*is_saved=*/true);
   if (!requests_.empty() && wake_) wake_(true);
   return is_saved;
+}
+
+Task<bool> BackupWriter::RequestAllCopies() {
+  const bool is_saved = co_await RequestBackup();
+  const Semaphore::Permit lock = co_await write_lock_.Acquire();
+  co_return is_saved;
 }
 
 void BackupWriter::AnswerRequests(Epoch epoch, bool is_saved) {
@@ -70,7 +80,7 @@ Task<> BackupWriter::RunBackups() {
     const auto directory = SummarizeDirectory(state);
     const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
     if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&
-        !lacks_copies)
+        !lacks_copies && !unsaved_requests_.HasUnsavedRequest())
       continue;
     const std::string backup =
         EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers);
@@ -90,6 +100,8 @@ Task<> BackupWriter::RunBackups() {
 
 // One at a time, because a store drops its former backup at the first chunk.
 Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
+  const std::deque<uint64_t> keys = context_.state.idempotency_keys;
+  const Semaphore::Permit lock = co_await write_lock_.Acquire();
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
   while (used_servers.size() < kCopyCount && tried_stores.size() < 16 * kCopyCount) {
@@ -101,6 +113,7 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     if (!status.ok()) continue;
     used_servers.insert(server);
     saved_epoch_ = epoch;
+    unsaved_requests_.SetSavedKeys(keys);
     AnswerRequests(epoch, /*is_saved=*/true);
   }
   co_return used_servers.size();
@@ -113,7 +126,7 @@ StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,
   for (const auto& [id, store] : context_.state.stores) {
     const ServerId server = store.record.server();
     if (tried_stores.contains(id) || used_servers.contains(server) || store.record.is_expelled() ||
-        servers_.FindSession(id) == nullptr) {
+        servers_.FindSession(id) == nullptr || monitor_.IsDown(id)) {
       continue;
     }
     const auto shares_rack = [&](ServerId other) {

@@ -4,23 +4,29 @@
 #include <map>
 #include <string>
 
+#include "metadata/leader/admin/unsaved_requests.h"
+#include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/sessions/server_sessions.h"
+#include "runtime/semaphore.h"
 
 namespace petal {
 
 // Keeps a recent backup of the global state on stores in several racks.
 class BackupWriter {
  public:
-  BackupWriter(LeaderContext& context, ServerSessions& servers);
+  BackupWriter(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers);
 
   // Yields whether a store has made a backup durable that contains the present state.
   Future<bool> RequestBackup();
+  // As above, but waits for all copies that can be written.
+  Task<bool> RequestAllCopies();
+  UnsavedRequests& GetUnsavedRequests() { return unsaved_requests_; }
 
  private:
   // Completes the requests for states up to `epoch`.
   void AnswerRequests(Epoch epoch, bool is_saved);
   Task<> RunBackups();
-  // Returns the number of copies written.
+  // Returns the number of copies written. `backup` must be that of the present state.
   Task<size_t> WriteCopies(const std::string& backup, Epoch epoch);
   Task<Status> WriteCopy(StoreId store, const std::string& backup, Epoch epoch);
   // Returns 0 if every connected store is in `tried_stores` or on one of `used_servers`.
@@ -28,10 +34,14 @@ class BackupWriter {
                       const std::set<ServerId>& used_servers) const;
 
   LeaderContext& context_;
+  const StoreMonitor& monitor_;
   ServerSessions& servers_;
   Epoch saved_epoch_ = 0;
+  UnsavedRequests unsaved_requests_{context_.state};
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;
+  // Held while the copies of a backup are written.
+  Semaphore write_lock_{context_.node.loop, 1};
   std::function<void(bool)> wake_;
   TaskScope tasks_;
 };

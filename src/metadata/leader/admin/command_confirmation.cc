@@ -70,6 +70,14 @@ std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& s
   return stores;
 }
 
+// Returns whether two servers have a connected store.
+bool HasTwoServers(const LeaderContext& context, const StoreMonitor& monitor,
+                   ServerSessions& sessions) {
+  std::vector<StoreId> candidates;
+  for (const auto& [id, store] : context.state.stores) candidates.push_back(id);
+  return ChooseStores(monitor, sessions, candidates).size() >= 2;
+}
+
 // Yields whether `count` of `stores`, a result of ChooseStores, have made their updates durable.
 Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& sessions,
                                  const std::vector<StoreId>& stores, size_t count) {
@@ -121,7 +129,10 @@ Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.
   bool is_confirmed = context.state.stores.empty();
+  // A recovery may lack the only running server of a disk. Full devices take no backup, though.
+  const bool prefers_backup = stores.size() == 1 && HasTwoServers(context, monitor, sessions);
   if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
+  if (prefers_backup) co_await backups.RequestAllCopies();
   if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
   if (!is_confirmed) {
     co_return absl::UnavailableError(
@@ -152,7 +163,25 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      Task<CallResult> handler) {
   const GlobalState& state = context.state;
   const std::optional<std::string> disk_name = GetChangedDiskName(request);
-  if (!disk_name) co_return co_await handler;
+  UnsavedRequests& unsaved_requests = backups.GetUnsavedRequests();
+  if (!disk_name) {
+    CallResult result = co_await handler;
+    // A query gets no entry, which could evict that of a change.
+    if (state.HasSeenKey(request.idempotency_key())) unsaved_requests.AddRequest(request);
+    co_return result;
+  }
+  BackupNeed need = unsaved_requests.GetBackupNeed(request);
+  bool has_backup_failed = false;
+  if (need != BackupNeed::kNone) {
+    const bool is_saved = co_await backups.RequestBackup();
+    has_backup_failed = !is_saved;
+    if (!is_saved && need == BackupNeed::kRequired) {
+      co_return absl::UnavailableError(
+          "no device has saved the request ID of an earlier change to this name; free some space, "
+          "or check `petal status`");
+    }
+  }
+  unsaved_requests.AddRequest(request);
   const CallResult answer = co_await client->Call(
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
@@ -161,6 +190,15 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
+  need = unsaved_requests.GetBackupNeedAfterCommit(request);
+  if (need == BackupNeed::kRequired || (need == BackupNeed::kPreferred && !has_backup_failed)) {
+    const bool is_saved = co_await backups.RequestBackup();
+    if (!is_saved && need == BackupNeed::kRequired) {
+      co_return absl::UnavailableError(
+          "the change is committed, but no device has saved the latest request IDs; free some "
+          "space, or check `petal status`");
+    }
+  }
   for (int index = 1; index < request.create_snapshot_group().members_size(); ++index) {
     const std::string& name = request.create_snapshot_group().members(index).disk();
     PETAL_CO_RETURN_IF_ERROR(co_await ConfirmDiskRecord(context, monitor, sessions, backups, name));

@@ -53,8 +53,11 @@ FormerHomes EarlyEvacuation::TakeFormerHomes() {
           std::ranges::count_if(homes, is_new) != 1) {
         continue;
       }
+      const size_t home_index = std::ranges::find_if(homes, is_new) - homes.begin();
+      // A new third home may be a slot that has not moved, because a move shifts third homes.
+      if (home_index >= kMinCopyCount) continue;
       const HomeSlots slots = state.placement.disks.at(id.disk).GetHomeSlots(id.index);
-      former_homes[{id.disk, slots[std::ranges::find_if(homes, is_new) - homes.begin()]}] = store;
+      former_homes[{id.disk, slots[home_index]}] = store;
     }
     return true;
   });

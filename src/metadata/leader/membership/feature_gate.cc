@@ -30,6 +30,16 @@ Status FeatureGate::CheckPeer(const pb::Hello& peer) const {
   return CheckLevel(peer.name(), peer.feature_level());
 }
 
+Status FeatureGate::CheckAdminRequest(const pb::Hello& peer,
+                                      const pb::AdminRequest& request) const {
+  // The first is TemporaryGateway::CheckMayAttach.
+  const bool needs_gateway =
+      (request.has_attach_disk() && request.attach_disk().name().empty()) ||
+      request.flatten_disk().action() == pb::AdminRequest::FlattenDisk::ASSIGN_GATEWAY;
+  return needs_gateway ? CheckLevel("this `petal` command", peer.feature_level())
+                       : absl::OkStatus();
+}
+
 Status FeatureGate::CheckMember(const std::string& address) const {
   const auto level = member_levels_.find(address);
   return level == member_levels_.end() ? absl::OkStatus() : CheckLevel(address, level->second);

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "metadata/leader/reconfiguration/spare_chooser.h"
+#include "metadata/rules/adoption_rules.h"
 #include "metadata/rules/bypass_rules.h"
 #include "metadata/rules/two_copy_rules.h"
 #include "metadata/rules/witness_rules.h"
@@ -20,6 +21,8 @@ constexpr Duration kExpelledStorePollInterval = 1s;
 constexpr Duration kReturnTimeout = 3s;
 // From the start of an attempt, for an isolated member that has not answered through the owner.
 constexpr Duration kMemberProbeTimeout = 3s;
+// Once this many new members have failed to copy a tail, no second server is taken to be able to.
+constexpr int kMaxTailMemberCount = 3;
 
 // Returns whether only the survivor stays, and a member that is not current leaves.
 bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -49,8 +52,9 @@ Task<bool> PingServer(const ServerSession* session, Duration timeout) {
 }  // namespace
 
 Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
-  const Epoch proposal =
-      co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
+  Future<Epoch> proposed =
+      context_.log.CommitSegmentChange(id, {.segment = *context_.state.FindSegment(id)}, nullptr);
+  const Epoch proposal = co_await proposed;
   std::optional<SegmentFacts> facts = rules_.GetFacts(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal)
     co_return ChangeOutcome::kFailed;
@@ -60,7 +64,9 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
     rules_.UpdateSpareSpace(id, attempt.facts, *config);
-    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, segment, &*config);
+    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, attempt.facts, &*config);
+    if (epoch != 0 && config->generation != segment.config.generation)
+      tail_member_counts_.erase(id);
     co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
   RecordWatermark(attempt);
@@ -78,7 +84,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
       });
   if (may_serve && !attempt.facts.ChangesGeneration()) {
     MarkCovered("metadata.proposal_superseded");
-    co_await context_.log.CommitSegmentChange(id, segment, &segment.config);
+    co_await context_.log.CommitSegmentChange(id, attempt.facts, &segment.config);
   }
   co_return attempt.lacks_witness ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed;
 }
@@ -139,13 +145,19 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
   if (requirement && !CanContinue(facts, evidence, *requirement))
     co_await catch_up_stage_.ReplayAndMerge(attempt, *requirement);
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
+  if (requirement && context_.state.feature_level >= kFeatureLevelV07)
+    co_await catch_up_stage_.CopyTail(attempt, *requirement);
+  // That config starts the wait for the lease again.
+  if (auto config = AddTailMember(attempt, requirement)) co_return config;
 
   const Time lease_end =
       requirement ? requirement->lease_end : context_.GetTime() + context_.GetMaxReadLease();
   while (true) {
     const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
     if (!is_still_needed) co_return std::nullopt;
-    std::optional<SegmentConfig> config = BuildConfig(attempt, requirement);
+    std::optional<SegmentConfig> config = AddTailMember(attempt, requirement);
+    if (config) co_return config;
+    config = BuildConfig(attempt, requirement);
     if (!config && !(requirement && HasSourceReplica(evidence, *requirement))) {
       const bool has_salvaged = co_await catch_up_stage_.SalvageReplicas(attempt);
       if (has_salvaged) continue;
@@ -195,6 +207,21 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
     requirement = FindRequirement(facts, evidence);
   }
   co_return requirement;
+}
+
+std::optional<SegmentConfig> Sealer::AddTailMember(const SealAttempt& attempt,
+                                                   const std::optional<Requirement>& requirement) {
+  const auto count = tail_member_counts_.find(attempt.id);
+  if (!requirement || context_.state.feature_level < kFeatureLevelV07 ||
+      (count != tail_member_counts_.end() && count->second == kMaxTailMemberCount)) {
+    return std::nullopt;
+  }
+  std::optional<SegmentConfig> config =
+      rules_.RunRule(PlanTailMember, attempt.id, attempt.facts, attempt.evidence, *requirement);
+  if (!config) return std::nullopt;
+  MarkCovered("metadata.tail_member");
+  ++tail_member_counts_[attempt.id];
+  return config;
 }
 
 std::optional<SegmentConfig> Sealer::BuildConfig(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "metadata/leader/reconfiguration/catch_up_stage.h"
@@ -27,6 +28,9 @@ class Sealer {
   Task<std::optional<SegmentConfig>> ChooseConfig(SealAttempt& attempt);
   // Seals replicas, and the owner if necessary, until they show how far acknowledged writes reach.
   Task<std::optional<Requirement>> CollectWitnesses(SealAttempt& attempt);
+  // Returns the config of PlanTailMember, after which the change of generation starts again.
+  std::optional<SegmentConfig> AddTailMember(const SealAttempt& attempt,
+                                             const std::optional<Requirement>& requirement);
   std::optional<SegmentConfig> BuildConfig(const SealAttempt& attempt,
                                            const std::optional<Requirement>& requirement) const;
   // New writes would have one copy, although a store that is not known yet may be able to take
@@ -49,6 +53,8 @@ class Sealer {
   ReplicaCaller caller_{parts_, relay_, rules_};
   SealStage seal_stage_{parts_, caller_, rules_};
   CatchUpStage catch_up_stage_;
+  // The configs of AddTailMember since each segment's last change of generation.
+  std::map<SegmentId, int> tail_member_counts_;
   TaskScope tasks_;
 };
 

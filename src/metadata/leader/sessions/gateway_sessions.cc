@@ -84,6 +84,12 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
   // A new process would become an owner, and is no witness of what its predecessors have written.
   if (!context_.log.GetLog().IsProven() &&
       !context_.state.GetGatewayDisks(request.name()).empty()) {
+    // Its machine has not rebooted, so `last_update` is the newest that those processes have had.
+    if (is_latest && request.last_update().term_id() != 0 &&
+        request.installation_id() == context_.state.installation_id &&
+        std::ranges::count(request.exited_instances(), old_instance) != 0) {
+      inherited_history_rounds_[request.name()] = context_.log.GetLog().GetProofRound();
+    }
     co_return absl::UnavailableError("the global state is unproven; check `petal status`");
   }
   // An instance whose command is not yet applied may also have started after this one exited.
@@ -171,6 +177,12 @@ std::set<std::string> GatewaySessions::ListContradictingGateways() const {
     if (context_.GetTime() - time < kContradictionTimeout) names.insert(name);
   }
   return names;
+}
+
+bool GatewaySessions::HasInheritedHistory(const std::string& gateway) const {
+  const auto round = inherited_history_rounds_.find(gateway);
+  return round != inherited_history_rounds_.end() &&
+         round->second == context_.log.GetLog().GetProofRound();
 }
 
 bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {

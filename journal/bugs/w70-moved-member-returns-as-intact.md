@@ -1,0 +1,54 @@
+# W70: a member that had run on another machine returned as intact
+
+**Found by.** An independent tester (a model) of the witnesses.
+
+**Symptom.** A copy of a stopped metadata server ran on a second machine, and helped to bypass a storage server. Every node that knew of that then failed or rebooted.
+The original started on its first machine, formed a proven majority with a member that had been down, and served old data.
+
+**Cause.** The first machine's memory matched the directory, and that made the member intact. But host memory shows only what ran on that host.
+
+**Fix.** Every restart puts a member in doubt. The running nodes of that history have the same bytes as after a plain crash, so the
+crash must wait too, unless a node that would know answers. A copy has no host memory, so its leader was unproven. It could change only the
+disks of running owners, until all storage servers but one had followed it. So a majority that matches its hosts now also needs those servers and the owners.
+
+A restarted gateway counts as an owner if its instance lock shows that its machine has not rebooted, since its last update is then the newest that it has seen.
+That keeps the case of killed processes without an operator, also if one metadata server and one storage server stay away.
+
+A second round of testing found two faults in that rule:
+
+- A killed `disk import` owned a disk and never returned, so the whole cluster waited for an operator. Library clients are no longer awaited.
+  In exchange, a leader that may be a copy changes no config of their disks. `status` names the missing owners.
+- Storage servers that had followed the copy kept no trace of it, since a term enters the history only with its first command. With two servers,
+  the copy could then attach a disk and write it on one of them. Two servers now record a new epoch before they prove a state without a matched majority.
+
+The first start after `metadata recover` on the same host stays proven, since the operator has just chosen that directory. The devices that a recovery has abandoned are not awaited.
+
+**Rejected.** Recording a machine ID, so that only a moved member waits. Cloned machines and containers share or lack one, and the copy would then pass as a reboot.
+
+**Cost.** These cases now wait for a missing node or for `server trust`, while disks with running owners continue, except as listed below:
+
+- A metadata server's process restarts while another is down, or a sole one's restarts, and two storage servers are missing.
+- The same with one storage server missing, and the gateway of an attached disk down or rebooted. A sole member with three storage servers needs no gateway.
+
+While a rebooted member leaves the state unproven, a library client's requests wait if they need a bypass.
+
+After any restart, commands wait for about one heartbeat.
+
+**Tests.** The three `StateProofTest` cases with `AnotherMachine` or `KilledProcesses` in their names, `KilledLibraryClientIsNotAwaited`,
+`StatusNamesAMissingOwner` and `TwoServerProofTest`.
+
+**Still open.** Of two storage servers, one is down while an operator trusts the moved member. The copy then writes, on the other server, a disk
+that was detached or belonged to a library client. If that server and every other node that knows of it fail or reboot, the original proves its state with the first server
+and serves old data, until one of them returns. The test is `KnownBugTrustOnAnotherMachineLeavesNoWitness`.
+
+No returning node has a trace, so this equals the restart without one server that [must need no operator](../../docs/promises.md).
+Requiring both storage servers would break that promise for a sole member, and refusing the trust would leave a lost server without a remedy.
+Erase the original directory of a member that has moved.
+
+The same tester found two waits that this fix has added, and that are also open:
+
+- A sole member's process restarts, and only one of three or more storage servers is up. It bypasses no server, even for a running owner, until two have recorded its term.
+  Exempting a matched member was considered, but an image of an earlier clean stop would then pass without the only server that has the writes.
+  The member would have to remember whether a start since that stop is recorded. The test is `KnownBugRunningOwnerWaitsForASecondStorageServer`.
+- A gateway starts more than 16 times while it cannot register. Its instance lock then no longer lists the registered instance, so it counts as rebooted.
+  A longer list only moves the limit; the lock would have to mark the instances that have registered. The test is `test_gateway_restart_loop_keeps_the_proof`.

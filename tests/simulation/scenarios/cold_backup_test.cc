@@ -1,0 +1,125 @@
+// Every server is restored from a cold backup. Any host that has not rebooted is a witness.
+
+#include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/cluster/metadata_recovery.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
+
+class ColdBackupTest : public MirrorScenario {
+ protected:
+  ColdBackupTest() : MirrorScenario({.storage_count = 2}) {}
+
+  // Leaves every node stopped, and the servers with images that lack a write.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    DetachAndStop();
+    std::vector<MetadataNode::Image> metadata_images;
+    for (MetadataNode& node : cluster_.GetMetadataNodes())
+      metadata_images.push_back(node.SaveImage());
+    const StorageNode::Image left_image = left_->SaveImage();
+    const StorageNode::Image right_image = right_->SaveImage();
+    StartAllNodes();
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+    ASSERT_OK(RunRequest(kWriteFirstBlock));
+    DetachAndStop();
+    for (size_t index = 0; index < metadata_images.size(); ++index)
+      cluster_.GetMetadataNodes()[index].RestoreImage(metadata_images[index]);
+    cluster_.GetAgreementChecker().ForgetChosenValues();
+    left_->RestoreImage(left_image);
+    right_->RestoreImage(right_image);
+  }
+
+  void DetachAndStop() {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+    simulation_.RunFor(5s);
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  }
+
+  void StartAllNodes() {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+    simulation_.RunFor(10s);
+  }
+
+  void RebootMetadataMachines() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+  }
+
+  void ExpectRollbackToBeReported() {
+    StartAllNodes();
+    const Status status = cluster_.CallAdmin("attach_disk", kAttachment).status();
+    EXPECT_TRUE(absl::StrContains(status.message(), "metadata recover")) << status;
+  }
+};
+
+TEST_F(ColdBackupTest, HostsOfAllServersRevealIt) { ExpectRollbackToBeReported(); }
+
+TEST_F(ColdBackupTest, HostsOfTheMetadataServersRevealIt) {
+  for (StorageNode* node : {left_, right_}) node->PowerOff();
+  ExpectRollbackToBeReported();
+}
+
+TEST_F(ColdBackupTest, HostOfOneStorageServerRevealsIt) {
+  RebootMetadataMachines();
+  left_->PowerOff();
+  ExpectRollbackToBeReported();
+}
+
+TEST_F(ColdBackupTest, OperatorCanAcceptIt) {
+  ExpectRollbackToBeReported();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    node.Wipe();
+  }
+  MetadataNode& member = cluster_.GetMetadataNodes()[0];
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunMetadataRecovery(cluster_, member, {})));
+  ASSERT_OK(RunMetadataRecovery(cluster_, member, {.accepts_data_loss = true}));
+  StartAllNodes();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(ReadDisk());
+}
+
+// An expected failure, which fails once its bug is fixed.
+TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostsOfTheMetadataServers) {
+  for (StorageNode* node : {left_, right_}) node->PowerOff();
+  ExpectRollbackToBeReported();
+  auto& members = cluster_.GetMetadataNodes();
+  for (MetadataNode& node : members) {
+    node.Kill();
+    if (&node != &members[0]) node.Wipe();
+  }
+  const bool is_recovered = RunMetadataRecovery(cluster_, members[0], {}).ok();
+  StartAllNodes();
+  // A read of the old data would also fail the check of the History.
+  const bool is_old_image_healthy = is_recovered && cluster_.WaitUntilHealthy().ok() &&
+                                    cluster_.CallAdmin("attach_disk", kAttachment).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old_image_healthy), "is_old_image_healthy");
+}
+
+class RefutedStoreTest : public MirrorScenarioWithServers<2> {};
+
+TEST_F(RefutedStoreTest, RolledBackStoreDoesNotProveTheState) {
+  const StorageNode::Image image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->Kill();
+  right_->RestoreImage(image);
+  auto& members = cluster_.GetMetadataNodes();
+  for (MetadataNode& node : members) node.PowerOff();
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    if (node != &members[0]) node->Start();
+  }
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(HasReached("metadata.state_proven_by_stores"));
+  members[0].Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,159 @@
+// A flatten beside a recovery of the parent, changes of owner and damage.
+
+#include "simulation/cluster/backup_command.h"
+#include "simulation/scenarios/clone_scenario.h"
+
+namespace petal {
+namespace {
+
+// The parent's first stripe was trimmed while right_ was away.
+class FlattenAfterRecoveryTest : public CloneTest {
+ protected:
+  using Content = std::vector<uint8_t>;
+
+  Status PrepareImage() override {
+    PETAL_RETURN_IF_ERROR(TakeOffline(*right_));
+    return RunRequest({RequestKind::kWriteZeroes, 0, kStripeSize});
+  }
+
+  // Continues from right_, so that the first stripe has data again.
+  void RecoverParent() {
+    ASSERT_OK(Detach("clone"));
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    StorageNode& spare = *FindReplica("spare");
+    for (StorageNode* node : {left_, &spare}) node->Kill();
+    right_->Start();
+    simulation_.RunFor(20s);
+    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' includes_clones: true"));
+  }
+
+  // The History does not know the parent's content after the recovery.
+  Content ReadFirstStripe(const std::string& name) {
+    const auto disks = GetGateway(1).ListDisks();
+    Content content(kStripeSize);
+    std::optional<Status> result;
+    (*std::ranges::find(disks, name, &Disk::GetName))->Read(0, content, [&](const Status& status) {
+      result = status;
+    });
+    PETAL_CHECK(simulation_.RunUntil([&] { return result.has_value(); }, 30s) && result->ok());
+    return content;
+  }
+};
+
+TEST_F(FlattenAfterRecoveryTest, FlattenCopiesTheHolesThatItHadPassed) {
+  CorruptBlock(*left_, /*write=*/1, 4 * kStripeSize);
+  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone'"));
+  simulation_.RunFor(2s);
+  ASSERT_OK(Detach("clone"));
+  ASSERT_GT(ShowDisk().flatten().done_bytes(), kStripeSize);
+  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone' action: CANCEL"));
+  ASSERT_OK(Attach("clone"));
+  ASSERT_NO_FATAL_FAILURE(RecoverParent());
+  ASSERT_OK(Attach("clone"));
+  const Content expected = ReadFirstStripe("clone");
+  ASSERT_NE(expected, Content(kStripeSize));
+  ASSERT_OK(Flatten());
+  EXPECT_TRUE(ReadFirstStripe("clone") == expected);
+}
+
+TEST_F(FlattenAfterRecoveryTest, FlattenKeepsWhatATombstoneShows) {
+  for (const std::string name : {"written", "trimmed"}) {
+    const RequestKind kind = name == "written" ? RequestKind::kWrite : RequestKind::kWriteZeroes;
+    ASSERT_OK(Send({kind, 0, kStripeSize / 2}));
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'clone' snapshot: '" + name + "'"));
+  }
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(RecoverParent());
+  std::map<std::string, Content> expected;
+  for (const std::string name : {"clone", "clone@written", "clone@trimmed"}) {
+    ASSERT_OK(Attach(name));
+    expected[name] = ReadFirstStripe(name);
+  }
+  ASSERT_OK(Flatten());
+  for (const auto& [name, content] : expected)
+    EXPECT_TRUE(ReadFirstStripe(name) == content) << name;
+}
+
+TEST_F(FlattenAfterRecoveryTest, IncrementHasWhatATombstoneShows) {
+  ASSERT_OK(Send({RequestKind::kWrite, 0, kStripeSize}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'clone' snapshot: 'written'"));
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, kBlockSize, kStripeSize}));
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(RecoverParent());
+  ASSERT_OK(CreateAttachedSnapshot("recovered"));
+  const Content expected = ReadFirstStripe("clone@recovered");
+  ASSERT_NE(Content(expected.begin() + kBlockSize, expected.end()),
+            Content(kStripeSize - kBlockSize));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'restored' parent: 'clone@written'"));
+  BackupCommand command(simulation_, cluster_);
+  command.StartExport("clone", "written", "recovered");
+  ASSERT_OK(command.WaitForResult());
+  command.StartImport("restored");
+  ASSERT_OK(command.WaitForResult());
+  ASSERT_OK(Attach("restored"));
+  EXPECT_TRUE(ReadFirstStripe("restored") == expected);
+}
+
+class FlattenDuringUpgradeTest : public CloneTest {
+ protected:
+  FlattenDuringUpgradeTest()
+      : CloneTest({.storage_count = 6, .cluster = {.max_feature_level = kFeatureLevelV06}}) {}
+};
+
+TEST_F(FlattenDuringUpgradeTest, SpareGetsNoFill) {
+  // The spare of an empty segment would become current.
+  ASSERT_OK(Send({RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize}));
+  homes_[0]->Kill();
+  ASSERT_OK(ChangeBlocks(0));
+  StartFlatten();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(HasReached("client.fill"));
+  ASSERT_OK(ChangeBlocks(1));
+  homes_[0]->Start();
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+class FlattenTest : public CloneTest {};
+
+TEST_F(FlattenTest, SharedDiskKeepsThePositionOfEachOwner) {
+  constexpr uint64_t kSize = 64 * kMiB;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  for (uint64_t offset = kDiskSize; offset < kSize; offset += kStripeSize)
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+  ASSERT_OK(CreateClone("disk@large", "large"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0' shared: true"));
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    for (const GatewayNode& gateway : cluster_.GetGatewayNodes())
+      network_.SetLinkLatency(gateway.GetName(), node.GetName(), 3ms);
+  }
+  StartFlatten("large");
+  for (size_t round = 0; round < 100 && command_.GetTaskCount() != 0; ++round) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(round % 2), "large", kReadFirstBlock));
+    simulation_.RunFor(50ms);
+  }
+  ASSERT_OK(flatten_result_);
+}
+
+TEST_F(FlattenTest, FillThatWaitsForADamagedBlockReleasesItsStripe) {
+  ASSERT_OK(CreateAttachedSnapshot("empty"));
+  ASSERT_OK(Send(kWriteFirstBlock));
+  const RequestId write = cluster_.GetHistory().GetRequestCount();
+  ASSERT_OK(Send({RequestKind::kWrite, kBlockSize}));
+  homes_[0]->Kill();
+  ASSERT_OK(Send({RequestKind::kWrite, kBlockSize}));
+  CorruptFirstBlock(*homes_[1], write);
+  StartFlatten();
+  for (int round = 0; round < 20; ++round) {
+    simulation_.RunFor(170ms);
+    ASSERT_OK(Send({RequestKind::kRead, kBlockSize}, "clone", 1s));
+  }
+  EXPECT_EQ(ShowDisk().parent(), "disk@image");
+  homes_[0]->Start();
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,142 @@
+// Expected failures on slow devices. Each test fails once its bug is fixed.
+
+#include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+namespace {
+
+class OverloadBugTest : public Scenario {
+ protected:
+  static constexpr uint64_t kLoadDiskSize = 8 * kMiB;
+
+  explicit OverloadBugTest(const ClusterConfig& config = {.storage_count = 4,
+                                                          .gateway_count = 4,
+                                                          .drive_size = 128 * kMiB,
+                                                          .drive_rate_limit = {0, 10 * kMiB}})
+      : Scenario(config) {}
+
+  static std::string GetDiskName(size_t index) { return fmt::format("disk-{}", index); }
+  GatewayNode& GetOwner(size_t index) {
+    return GetGateway(index % cluster_.GetConfig().gateway_count);
+  }
+
+  Status CreateDisk(size_t index, uint64_t size, int slot_count) {
+    const std::string name = GetDiskName(index);
+    PETAL_RETURN_IF_ERROR(GetStatus(cluster_.CallAdmin(
+        "create_disk",
+        fmt::format("name: '{}' slot_count: {} size_bytes: {}", name, slot_count, size))));
+    return GetStatus(cluster_.CallAdmin(
+        "attach_disk", fmt::format("name: '{}' gateway: '{}'", name, GetOwner(index).GetName())));
+  }
+
+  // Writes eight disks, and then keeps `depth` reads of 1 MiB in flight on each.
+  void StartReads(int slot_count, int depth) {
+    constexpr size_t kDiskCount = 8;
+    for (size_t index = 0; index < kDiskCount; ++index) {
+      ASSERT_OK(CreateDisk(index, kLoadDiskSize, slot_count));
+      for (uint64_t offset = 0; offset < kLoadDiskSize; offset += kMiB) {
+        ASSERT_OK(cluster_.RunRequest(GetOwner(index), GetDiskName(index),
+                                      {RequestKind::kWrite, offset, kMiB}));
+      }
+    }
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    for (size_t count = 0; count < kDiskCount * depth; ++count) SubmitRead(count % kDiskCount);
+  }
+
+  void SubmitRead(size_t index) {
+    const uint64_t offset = simulation_.GetRandom().DrawBelow(kLoadDiskSize / kMiB) * kMiB;
+    GetOwner(index).SubmitRequest(GetDiskName(index), {RequestKind::kRead, offset, kMiB},
+                                  [this, index](const Status& status) {
+                                    if (!status.ok()) return;
+                                    read_bytes_ += kMiB;
+                                    SubmitRead(index);
+                                  });
+  }
+
+  pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status").value().status(); }
+
+  uint64_t read_bytes_ = 0;
+};
+
+TEST_F(OverloadBugTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
+  ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/2, /*depth=*/16));
+  simulation_.RunFor(15s);
+  const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
+  const int64_t bypass_count = std::ranges::count_if(response.events(), [](const pb::Event& event) {
+    return absl::StrContains(event.text(), "cannot reach it") ||
+           absl::StrContains(event.text(), "reaches at most one");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bypass_count, 0), "bypass_count");
+}
+
+TEST_F(OverloadBugTest, KnownBugRepairStarvesBesideLargeReads) {
+  ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/8, /*depth=*/4));
+  GetStorage(1).Kill();
+  simulation_.RunFor(2s);
+  cluster_.CallAdmin("remove_server", "name: 'storage-1'", 3s).IgnoreError();
+  const uint64_t old_repair_bytes = GetClusterStatus().repair_bytes_total();
+  read_bytes_ = 0;
+  simulation_.RunFor(10s);
+  const pb::ClusterStatus status = GetClusterStatus();
+  ASSERT_GT(status.degraded_segment_count(), 0);
+  // A copied byte is read and written.
+  const uint64_t repair_bytes = 2 * (status.repair_bytes_total() - old_repair_bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(repair_bytes, read_bytes_ / 40), "repair_bytes");
+}
+
+class ManyGatewaysBugTest : public OverloadBugTest {
+ protected:
+  ManyGatewaysBugTest()
+      : OverloadBugTest({.storage_count = 6,
+                         .gateway_count = 16,
+                         .drive_size = 128 * kMiB,
+                         .drive_rate_limit = {0, 10 * kMiB}}) {}
+};
+
+TEST_F(ManyGatewaysBugTest, KnownBugWritesGetNoSpaceBelowTheUsableCapacity) {
+  constexpr size_t kDiskCount = 16;
+  const uint64_t size = GetClusterStatus().usable_bytes() * 8 / 10 / kDiskCount / kMiB * kMiB;
+  for (size_t index = 0; index < kDiskCount; ++index) ASSERT_OK(CreateDisk(index, size, 0));
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  Status write_status;
+  size_t pending_count = 0;
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
+    for (size_t index = 0; index < kDiskCount; ++index) {
+      pending_count += GetOwner(index).SubmitRequest(
+          GetDiskName(index), {RequestKind::kWrite, offset, kMiB}, [&](const Status& status) {
+            write_status.Update(status);
+            --pending_count;
+          });
+    }
+  }
+  ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 10min));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+}
+
+class SlowOfflineReplicaBugTest : public Scenario {
+ protected:
+  SlowOfflineReplicaBugTest() : Scenario({.cluster = {.default_copy_count = 3}}, 8) {}
+};
+
+TEST_F(SlowOfflineReplicaBugTest, KnownBugChangeOfOwnerWaitsForItsDevice) {
+  // The flapping server rejoins only after 16 s.
+  for (int count = 0; count < 7; ++count) {
+    GetStorage(0).Kill();
+    ASSERT_OK(WriteDisk());
+    GetStorage(0).Start();
+    simulation_.RunFor(500ms);
+  }
+  DriveOptions& options = GetStorage(0).GetDrives().front()->GetOptions();
+  options.min_latency = options.max_latency = 600ms;
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  const Duration start_time = simulation_.GetElapsedTime();
+  ASSERT_OK(WriteDisk(1));
+  const double write_seconds = ToSeconds(simulation_.GetElapsedTime() - start_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_seconds, 0.5), "write_seconds");
+}
+
+}  // namespace
+}  // namespace petal

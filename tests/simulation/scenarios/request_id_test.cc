@@ -1,0 +1,200 @@
+// A request with a --request-id is applied once, also across a metadata recovery.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/recovery_scenario.h"
+
+namespace petal {
+namespace {
+
+class RequestIdTest : public RecoveryScenario {
+ protected:
+  static constexpr uint64_t kKey = 77;
+  static constexpr const char* kCreation = "name: 'other' size_bytes: 4096";
+  static constexpr const char* kSnapshot = "disk: 'disk' snapshot: 'daily'";
+
+  Task<> SendRequest(pb::AdminRequest request, std::optional<Status>& status) {
+    const SimulatedCluster::AdminResult result = co_await cluster_.SendAdminRequest(request);
+    status = result.status();
+  }
+
+  static pb::AdminRequest MakeKeyedRequest(const std::string& action, const std::string& fields,
+                                           uint64_t key, bool has_request_id) {
+    pb::AdminRequest request = MakeAdminRequest(action, fields);
+    request.set_idempotency_key(key);
+    request.set_has_request_id(has_request_id);
+    return request;
+  }
+
+  Status CallWithKey(const std::string& action, const std::string& fields, uint64_t key = kKey,
+                     bool has_request_id = true) {
+    std::optional<Status> status;
+    TaskScope tasks;
+    tasks.Spawn(SendRequest(MakeKeyedRequest(action, fields, key, has_request_id), status));
+    simulation_.RunUntil([&] { return status.has_value(); }, 60s);
+    return status.value_or(absl::DeadlineExceededError("no answer"));
+  }
+
+  void RecoverAndRepeat(const std::string& action, const std::string& fields) {
+    DestroyMetadata();
+    ASSERT_OK(RecoverAndStart());
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    ASSERT_OK(CallWithKey(action, fields));
+  }
+
+  void RecreateDiskUnderNewLeader(bool has_request_id) {
+    ASSERT_OK(cluster_.CallAdmin("create_disk", kCreation));
+    ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+    ASSERT_OK(CallWithKey("delete_disk", "name: 'other'"));
+    cluster_.FindLeader()->Kill();
+    ASSERT_OK(CallWithKey("create_disk", kCreation, kKey + 1, has_request_id));
+  }
+
+  // Creates a disk during the deletion of its predecessor, which it repeats after a recovery.
+  void OverlapRequestsAndRecover(bool kills_leader, bool has_creation_id) {
+    ASSERT_OK(cluster_.CallAdmin("create_disk", kCreation));
+    ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+    simulation_.RunFor(1s);
+    // Without the followers, the deletion cannot commit before the creation arrives.
+    MetadataNode* leader = cluster_.FindLeader();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (&node != leader) node.Pause();
+    }
+    std::optional<Status> deletion;
+    std::optional<Status> creation;
+    auto tasks = std::make_unique<TaskScope>();
+    tasks->Spawn(
+        SendRequest(MakeKeyedRequest("delete_disk", "name: 'other'", kKey, true), deletion));
+    simulation_.RunFor(40ms);
+    tasks->Spawn(SendRequest(MakeKeyedRequest("create_disk", kCreation, kKey + 1, has_creation_id),
+                             creation));
+    simulation_.RunFor(60ms);
+    ASSERT_FALSE(deletion.has_value());
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (&node != leader) node.GetProcess().Resume();
+    }
+    if (kills_leader) {
+      // Both requests commit, but no store receives the backup.
+      for (StorageNode& node : cluster_.GetStorageNodes()) node.Pause();
+      simulation_.RunFor(100ms);
+      tasks.reset();
+      leader->Kill();
+      for (StorageNode& node : cluster_.GetStorageNodes()) {
+        node.Kill();
+        node.Start();
+      }
+      // The retries come after the stores have connected, but before the new leader's first backup.
+      simulation_.RunFor(5s);
+      creation = CallWithKey("create_disk", kCreation, kKey + 1, has_creation_id);
+      deletion = CallWithKey("delete_disk", "name: 'other'");
+    }
+    simulation_.RunUntil([&] { return deletion.has_value() && creation.has_value(); }, 60s);
+    ASSERT_EQ(deletion, absl::OkStatus());
+    ASSERT_EQ(creation, absl::OkStatus());
+    RecoverAndRepeat("delete_disk", "name: 'other'");
+  }
+
+  pb::DiskInfo ShowDisk() {
+    return cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0);
+  }
+};
+
+TEST_F(RequestIdTest, DeletionKeepsANewerSnapshotAfterARecovery) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("delete_snapshot", kSnapshot));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  RecoverAndRepeat("delete_snapshot", kSnapshot);
+  EXPECT_EQ(ShowDisk().snapshots_size(), 1);
+}
+
+TEST_F(RequestIdTest, DeletionKeepsANewerDiskAfterAChangeOfLeaderAndARecovery) {
+  ASSERT_NO_FATAL_FAILURE(RecreateDiskUnderNewLeader(/*has_request_id=*/false));
+  RecoverAndRepeat("delete_disk", "name: 'other'");
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
+}
+
+TEST_F(RequestIdTest, DeletionKeepsADiskCreatedWithAnIdAfterAChangeOfLeaderAndARecovery) {
+  ASSERT_NO_FATAL_FAILURE(RecreateDiskUnderNewLeader(/*has_request_id=*/true));
+  RecoverAndRepeat("delete_disk", "name: 'other'");
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
+}
+
+TEST_F(RequestIdTest, DeletionKeepsADiskWhoseCreationOverlappedItAfterARecovery) {
+  ASSERT_NO_FATAL_FAILURE(
+      OverlapRequestsAndRecover(/*kills_leader=*/false, /*has_creation_id=*/false));
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
+}
+
+TEST_F(RequestIdTest, RetryOfAnOverlappingCreationWithAnIdWaitsForTheNewLeadersBackup) {
+  ASSERT_NO_FATAL_FAILURE(
+      OverlapRequestsAndRecover(/*kills_leader=*/true, /*has_creation_id=*/true));
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
+}
+
+TEST_F(RequestIdTest, KnownBugRetryOfAnOverlappingCreationWithoutAnIdSkipsTheBackup) {
+  ASSERT_NO_FATAL_FAILURE(
+      OverlapRequestsAndRecover(/*kills_leader=*/true, /*has_creation_id=*/false));
+  const Status status = cluster_.CallAdmin("show_disk", "name: 'other'").status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "unknown disk");
+}
+
+TEST_F(RequestIdTest, DetachKeepsANewerAttachmentAfterARecovery) {
+  const std::string attachment = "name: 'disk' gateway: 'gateway-0'";
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("detach_disk", attachment));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
+  RecoverAndRepeat("detach_disk", attachment);
+  EXPECT_EQ(ShowDisk().attachments_size(), 1);
+}
+
+TEST_F(RequestIdTest, EveryKeyReachesABackupWithinTheMinimumInterval) {
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("limit_disk", "name: 'disk' iops: 1000"));
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 2000"));
+  simulation_.RunFor(11s);
+  RecoverAndRepeat("limit_disk", "name: 'disk' iops: 1000");
+  EXPECT_EQ(ShowDisk().limits().iops(), 2000);
+}
+
+TEST_F(RequestIdTest, MaintenanceKeyReachesABackupWithinTheMinimumInterval) {
+  const std::string maintenance = "name: 'storage-1' duration_ms: 3600000";
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("set_maintenance", maintenance));
+  ASSERT_OK(cluster_.CallAdmin("set_maintenance", "name: 'storage-1'"));
+  simulation_.RunFor(11s);
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_FALSE(CallWithKey("set_maintenance", maintenance).ok());
+  const pb::AdminResponse response = cluster_.CallAdmin("list_servers", "").value();
+  for (const pb::ServerInfo& server : response.servers()) EXPECT_EQ(server.state(), "up");
+}
+
+TEST_F(RequestIdTest, RevocationKeepsANewerCredentialAfterARecovery) {
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("revoke_credentials", "serials: 1001 force: true"));
+  // The key depends on the credential's name, which now also selects serial 1002.
+  RecoverAndRepeat("revoke_credentials", "serials: [1001, 1002] force: true");
+  const pb::AdminResponse response = cluster_.CallAdmin("list_revocations", "").value();
+  ASSERT_EQ(response.revoked_serials_size(), 1);
+  EXPECT_EQ(response.revoked_serials(0), 1001);
+}
+
+// A first run without has_request_id stands for one that ends before the leader remembers its key.
+TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterARename) {
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot, kKey, /*has_request_id=*/false));
+  ASSERT_OK(cluster_.CallAdmin("rename_disk", "name: 'disk@daily' new_name: 'monday'"));
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot));
+  EXPECT_EQ(ShowDisk().snapshots_size(), 1);
+}
+
+TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterADeletion) {
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot, kKey, /*has_request_id=*/false));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", kSnapshot));
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot));
+  EXPECT_EQ(ShowDisk().snapshots_size(), 0);
+}
+
+}  // namespace
+}  // namespace petal
