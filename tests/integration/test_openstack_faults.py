@@ -8,6 +8,7 @@ import sqlite3
 import time
 
 import nbd
+import psutil
 import pytest
 from cinderclient.exceptions import ClientException
 
@@ -39,6 +40,12 @@ def pause_nodes(cloud, *names):
         yield
     finally:
         cloud.cluster.kill_nodes(*names, signal_number=signal.SIGCONT)
+
+
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 def get_connector(cloud, attachment):
@@ -171,6 +178,38 @@ def test_interrupted_reimage_leaves_one_complete_disk(cloud):
         wait_until(lambda: list_disk_names(cloud) == [f"volume-{volume.id}"], "one disk is left")
         verify_volume(cloud, volume, expected_data)
         volume.reset_state("available")
+
+
+def test_command_ends_with_the_driver_process(cloud):
+    cloud.start_glance()
+    start_cloud(cloud)
+    image_id, _ = create_random_image(cloud)
+    volume = cloud.create_volume()
+    with cloud.hold_command("before", "disk import") as wait_until_held:
+        cloud.cinder.volumes.reimage(volume, image_id)
+        wait_until_held()
+        commands = psutil.Process(cloud.cinder_process.pid).children()
+        assert commands
+        cloud.cinder_process.kill()
+        wait_until(lambda: not any(map(is_running, commands)), "the held command ends")
+
+
+def test_replacement_ignores_the_staged_disk_of_an_earlier_request(cloud):
+    cloud.start_glance()
+    start_cloud(cloud)
+    image_id, image_data = create_random_image(cloud)
+    volume = cloud.create_volume()
+    snapshot_data = write_random_data(cloud, volume)
+    snapshot = cloud.create_snapshot(volume)
+    for words, start_request, expected_data in [
+            ("disk import", lambda: cloud.cinder.volumes.reimage(volume, image_id), image_data),
+            ("disk clone", lambda: volume.revert_to_snapshot(snapshot), snapshot_data)]:
+        with cloud.hold_command("before", words) as wait_until_held:
+            start_request()
+            wait_until_held()
+            cloud.cluster.run("disk", "create", f"image-volume-{volume.id}", "--size", "1G")
+        wait_for_status(volume)
+        verify_volume(cloud, volume, expected_data)
 
 
 def test_retype_keeps_the_copies_of_descendants(cloud):

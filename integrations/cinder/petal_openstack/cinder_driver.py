@@ -284,9 +284,10 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
                 self._petal.run("snapshot", "rollback", f"{disk_name}@{snapshot.name}")
                 return
             # The snapshot precedes a reimage.
-            settings, staged_name = load_new_volume_settings(volume), STAGED_PREFIX + volume.name
-            self._disks.clone_snapshot(f"{disk_name}@{snapshot.name}", staged_name,
-                                       settings.list_copy_options())
+            settings = load_new_volume_settings(volume)
+            staged_name = self._disks.stage_disk(volume.name, "disk", "clone",
+                                                 *settings.list_copy_options(),
+                                                 f"{disk_name}@{snapshot.name}")
             self._finish_clone(staged_name, volume.size, settings)
             self._disks.replace_disk(volume.name)
 
@@ -297,11 +298,11 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str,
                              disable_sparse: bool = False) -> None:
         """Replaces the disk by an imported one, so a failed import leaves it unchanged."""
-        settings, staged_name = load_new_volume_settings(volume), STAGED_PREFIX + volume.name
+        settings = load_new_volume_settings(volume)
         with self._replace_content(volume):
             with download_image(context, image_service, image_id, volume.size) as arguments:
-                self._petal.run("disk", "import", *arguments, staged_name,
-                                *settings.list_copy_options(), ignored_codes=["already_exists"])
+                staged_name = self._disks.stage_disk(volume.name, "disk", "import",
+                                                     *settings.list_copy_options(), *arguments)
             self._petal.run("disk", "resize", staged_name, "--size", volume.size * GIB)
             self._set_limits(staged_name, settings)
             self._disks.replace_disk(volume.name)

@@ -52,6 +52,8 @@ class PetalCommand:
     def _run_attempt(self, request_id: str, arguments: list[str]) -> Any:
         try:
             output, _ = processutils.execute(
+                # A command must not outlive this process, whose locks serialize the commands.
+                "setpriv", "--pdeathsig", "KILL",
                 "petal", "--json", "--config", self.config_path,
                 "--credential", self.credential_path, "--timeout", self.timeout_seconds,
                 "--request-id", request_id, *arguments,

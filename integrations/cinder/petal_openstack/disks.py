@@ -106,6 +106,16 @@ class Disks:
                         ignored_codes=["not_found"])
         self._delete_or_hide_disk(disk, HIDDEN_PREFIX + name)
 
+    def stage_disk(self, name: str, *arguments: object) -> str:
+        """Creates the staged disk of `name` with a command that takes the new name last.
+
+        Returns that name. An existing disk can be from an earlier request, so it is never used.
+        """
+        while self._petal.run(*arguments, STAGED_PREFIX + name,
+                              ignored_codes=["already_exists"]) is None:
+            self.delete_staged_disk(name)
+        return STAGED_PREFIX + name
+
     def replace_disk(self, name: str) -> None:
         """Gives `name` to its complete staged disk. The earlier disk keeps its snapshots."""
         if disk := self._petal.run("disk", "show", name, ignored_codes=["not_found"]):
