@@ -15,7 +15,6 @@ last one of each disk, which the disk's record now keeps. A new gateway renews t
 that the gateway owned it, so one gateway could stop the disks of others.
 
 **What remains.** A stopped gateway that no surviving device or backup has heard of cannot be awaited. Every running node then has the bytes of a cluster in which it never existed.
-A gateway that has completed a detach is awaited, but [has no watermarks](witness-4b-detached-disk-has-no-witness.md) of that disk.
 
 **Cost.** After the restart of a storage server, a recovery needs every known gateway, or `--accept-data-loss`. The record's field needs feature level 4.
 

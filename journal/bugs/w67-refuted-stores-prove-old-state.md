@@ -16,7 +16,7 @@ the disk had had no owner since its last write, so its rolled-back replicas look
 
 **Rejected.** Letting every detached disk wait whose replicas are all rolled back. With an intact state those replicas are provably complete, and only the host's epoch tells the two cases apart.
 
-**What remains.** If the storage hosts have rebooted, the advised `metadata recover` [serves the refuted backup](witness-5-recovery-ignores-refuting-hosts.md).
+[witness-5](witness-5-recovery-ignores-refuting-hosts.md) covers a backup whose storage hosts have rebooted.
 
 **Cost.** After a reboot of a metadata server beside a dead one, or of a sole one, a rolled-back device makes commands wait for the dead member or for `server trust`.
 A sole metadata server that is restored on a running machine needs `metadata recover`. A gateway that knows of a lost history delays the proof until it is stopped.

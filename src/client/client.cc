@@ -193,8 +193,9 @@ class ClientNode final : public Client,
     if (result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
     // Only the registration compares the histories. A leader with an old state ignores the reports.
     for (const pb::EarlierWatermarks& report : std::exchange(unreported_watermarks_, {}))
-      options_.watermark_store->RemoveArray(report.instance(),
-                                            report.watermarks(0).segment().disk());
+      options_.watermark_store->RetireArray(report.instance(),
+                                            report.watermarks(0).segment().disk(),
+                                            options_.earlier_update.installation_id);
     co_return absl::OkStatus();
   }
 
@@ -362,7 +363,7 @@ class ClientNode final : public Client,
   SuspectReporter suspect_reporter_{node_, leader_};
   GatewayProxy proxy_{context_, node_.network, leader_};
   UpdatePosition last_update_ = options_.earlier_update;
-  SessionTable sessions_{context_, leader_, options_};
+  SessionTable sessions_{context_, leader_, options_, last_update_};
   StandbyConnector standby_connector_{context_, leader_, sessions_.GetSessions(),
                                       options_.known_servers.get()};
   ExportTable exports_{context_};

@@ -143,7 +143,8 @@ Task<> SessionTable::RemoveEndedSessions() {
     }
     sessions_.erase(current);
     context_.GetStatistics().erase(id);
-    if (options_.watermark_store) options_.watermark_store->RemoveArray(options_.instance_id, id);
+    if (options_.watermark_store)
+      options_.watermark_store->RetireArray(options_.instance_id, id, last_update_.installation_id);
   }
 }
 
@@ -165,6 +166,10 @@ pb::Response SessionTable::ListOwnedSegments() {
     for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
       session.FindSegment(index)->ReportOwnership(*response.mutable_owned_segments());
     }
+  }
+  if (options_.watermark_store) {
+    options_.watermark_store->AddRetainedWatermarks(options_.shard_index, options_.shard_count,
+                                                    response);
   }
   return response;
 }

@@ -18,8 +18,9 @@ using DiskViews = std::map<DiskId, const pb::DiskView*>;
 // views, seals and replies for their segments.
 class SessionTable {
  public:
-  SessionTable(ClientContext& context, LeaderLink& leader, const ClientOptions& options)
-      : context_(context), leader_(leader), options_(options) {}
+  SessionTable(ClientContext& context, LeaderLink& leader, const ClientOptions& options,
+               const UpdatePosition& last_update)
+      : context_(context), leader_(leader), options_(options), last_update_(last_update) {}
 
   void StartPeriodicWork() { tasks_.Spawn(RunPeriodicWork()); }
 
@@ -59,6 +60,7 @@ class SessionTable {
   ClientContext& context_;
   LeaderLink& leader_;
   const ClientOptions& options_;
+  const UpdatePosition& last_update_;
   Epoch highest_epoch_ = 0;
   std::map<DiskId, DiskSession> sessions_;
   // They are not served, because their sessions have the geometry of another disk.

@@ -74,7 +74,8 @@ void HostWatermarks::FreeRecord(RecordKey key) {
 
 Status HostWatermarks::CheckInstancesHaveEnded(const std::vector<uint64_t>& exited_instances) {
   const auto has_exited = [&](const auto& entry) {
-    return std::ranges::count(exited_instances, entry.first.first) != 0;
+    const auto& [instance, disk] = entry.first;
+    return IsRetained(disk) || std::ranges::count(exited_instances, instance) != 0;
   };
   const Time deadline = std::chrono::steady_clock::now() + kDetachTimeout;
   // A process that is still running may change the records, so records_ must not keep them yet.
@@ -98,6 +99,7 @@ std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
   ScanRecords();
   std::vector<pb::EarlierWatermarks> reports;
   for (const auto& [key, record] : std::map(records_)) {
+    if (IsRetained(key.second)) continue;
     pb::EarlierWatermarks report;
     report.set_instance(key.first);
     EncodeWatermarks(key.second, record->GetEntries(), /*is_final=*/true,
@@ -160,11 +162,24 @@ StatusOr<WatermarkArray> HostWatermarks::CreateArray(uint64_t instance, DiskId d
   return WatermarkArray(record, record->GetEntries().data());
 }
 
-void HostWatermarks::RemoveArray(uint64_t instance, DiskId disk) {
+std::vector<Version> HostWatermarks::RemoveArray(uint64_t instance, DiskId disk) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
   const auto entry = records_.find({instance, disk});
-  if (entry != records_.end() && entry->second.use_count() == 1) FreeRecord(entry->first);
+  if (entry == records_.end() || entry->second.use_count() != 1) return {};
+  std::vector<Version> versions = ListDurableVersions(entry->second->GetEntries());
+  FreeRecord(entry->first);
+  return versions;
+}
+
+std::vector<WatermarkStore::ArrayInfo> HostWatermarks::ListArrays() {
+  const std::lock_guard lock(mutex_);
+  ScanRecords();
+  std::vector<ArrayInfo> arrays;
+  arrays.reserve(records_.size());
+  for (const auto& [key, record] : records_)
+    arrays.push_back({key.first, key.second, record->segment_count});
+  return arrays;
 }
 
 }  // namespace petal

@@ -26,6 +26,7 @@ class HostWatermarks final : public WatermarkStore {
   Status CheckInstancesHaveEnded(const std::vector<uint64_t>& exited_instances);
 
   // Returns the arrays of earlier processes that name a generation, and removes their others.
+  // Omits the retained arrays.
   std::vector<pb::EarlierWatermarks> LoadArrays();
 
   // Keeps the arrays over a reboot. Their instances must have ended, so that any copy of the file
@@ -36,7 +37,8 @@ class HostWatermarks final : public WatermarkStore {
 
   StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
                                        uint32_t segment_count) override;
-  void RemoveArray(uint64_t instance, DiskId disk) override;
+  std::vector<Version> RemoveArray(uint64_t instance, DiskId disk) override;
+  std::vector<ArrayInfo> ListArrays() override;
 
  private:
   struct Header;

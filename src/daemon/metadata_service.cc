@@ -94,8 +94,10 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
       OpenWitness<paxos::HistoryWitness>(config_path, "metadata history 1"));
 }
 
-MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
+MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config,
+                             const std::filesystem::path& config_path) {
   MetadataOptions options;
+  options.change_witness = OpenWitness<ChangeWitness>(config_path, "metadata change 1");
   options.cluster = cluster;
   options.worker_count = GetMetadataWorkerCount();
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
@@ -109,7 +111,7 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
                                          const MetadataConfig& config,
                                          const std::filesystem::path& config_path) {
   PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, config, config_path));
-  const MetadataOptions options = BuildOptions(cluster, config);
+  const MetadataOptions options = BuildOptions(cluster, config, config_path);
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
   if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
@@ -144,7 +146,7 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   TlsNetwork network(*loop, cluster.tls);
   PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config, path));
   return loop->RunTask(
-      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));
+      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config, path), options));
 }
 
 }  // namespace petal

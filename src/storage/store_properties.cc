@@ -142,6 +142,8 @@ void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_sto
       host_update->BeginBoot(update.term_id(), update.epoch());
     host_update->SetCommitCounter(update.epoch());
   }
+  // A recovery takes a term that no device has recorded for a sign of old images.
+  const bool is_new_term = message_.last_update().term_id() != update.term_id();
   message_.mutable_last_update()->set_epoch(update.epoch());
   message_.mutable_last_update()->set_term_id(update.term_id());
   // A recovery interprets these two relative to last_update, so they change together.
@@ -149,7 +151,7 @@ void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_sto
   if (update.last_store_id() != 0) hints.set_epoch(update.epoch());
   if (!update.terms().empty()) *hints.mutable_terms() = update.terms();
   SetInstallationId(update.installation_id());
-  if (affects_store) Save();
+  if (affects_store || is_new_term) Save();
 }
 
 void StoreProperties::RaiseHighestEpoch(Epoch epoch) {

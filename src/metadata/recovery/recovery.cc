@@ -6,6 +6,7 @@
 
 #include "metadata/commands/commands.h"
 #include "metadata/recovery/backup.h"
+#include "metadata/recovery/lost_history.h"
 #include "metadata/recovery/member_selection.h"
 #include "metadata/recovery/missing_stores.h"
 #include "metadata/recovery/store_survey.h"
@@ -127,10 +128,8 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
 // `stale_state` and `stores`.
 std::set<std::string> ListWitnessGateways(const GlobalState& stale_state, const GlobalState& state,
                                           const SurveyedStores& stores) {
-  const bool has_restarted_store = std::ranges::any_of(
-      stores, [](const auto& entry) { return !entry.second.description.earlier_boots().empty(); });
   std::set<std::string> gateways;
-  if (!has_restarted_store || state.disks.empty()) return gateways;
+  if (!HasRestartedStore(stores) || state.disks.empty()) return gateways;
   for (const auto& [name, gateway] : stale_state.gateways) {
     if (!gateway.uri_template().empty()) gateways.insert(name);
   }
@@ -227,9 +226,15 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
                             co_await WaitForStores(loop, survey, finder, options, state));
 
   const Epoch source_epoch = state.epoch;
-  const Epoch fence_epoch = ChooseFenceEpoch(state, stores);
+  const pb::HistoryPosition host_position = member.change_witness->GetPosition();
+  // The positions in the hosts' memory must not refute the recovered state.
+  const Epoch fence_epoch = std::max(ChooseFenceEpoch(state, stores),
+                                     HasInstallation(stores, host_position.installation_id())
+                                         ? host_position.stamp().epoch() + kRecoveryEpochGap
+                                         : 0);
   const auto rebuild_state = [&](GlobalState& target) {
-    return RebuildState(target, stores, fence_epoch, options.layout, survey.GetOwnerReports());
+    return RebuildState(target, stores, fence_epoch, options.layout,
+                        survey.BuildOwnerReports(stores));
   };
   // Finds the reasons for a refusal while the stores still serve.
   PETAL_CO_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
@@ -239,6 +244,8 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
     const std::set<std::string> gateways = ListWitnessGateways(state, copy, stores);
     const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
     PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
+    PETAL_CO_RETURN_IF_ERROR(
+        CheckNoHistoryIsLost(state, stores, host_position, survey.GetGatewayPositions()));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);

@@ -52,6 +52,12 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
       surveyed_gateways_.insert(peer.name());
   }
   if (is_gateway && request.has_register_gateway()) {
+    const pb::RegisterGateway& registration = request.register_gateway();
+    pb::HistoryPosition& position = gateway_positions_[peer.name()];
+    if (registration.last_update().epoch() > position.stamp().epoch()) {
+      position.set_installation_id(registration.installation_id());
+      *position.mutable_stamp() = registration.last_update();
+    }
     return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
   }
   if (is_gateway) AddEarlierWatermarks(peer.name(), request.earlier_watermarks(), owner_reports_);
@@ -93,6 +99,21 @@ Task<> StoreSurvey::QueryGateway(std::shared_ptr<Channel> channel, uint64_t requ
     latest = report;
     latest.set_gateway(channel->GetPeer().name());
   }
+  for (const pb::EarlierWatermarks& retained : result->retained_watermarks()) {
+    AddEarlierWatermarks(channel->GetPeer().name(), retained,
+                         retained_reports_[retained.instance()]);
+  }
+}
+
+OwnerReports StoreSurvey::BuildOwnerReports(const SurveyedStores& members) const {
+  OwnerReports reports = owner_reports_;
+  for (const auto& [installation_id, retained] : retained_reports_) {
+    if (!HasInstallation(members, installation_id)) continue;
+    for (const auto& [id, report] : retained) {
+      if (Decode(report.watermark()) > Decode(reports[id].watermark())) reports[id] = report;
+    }
+  }
+  return reports;
 }
 
 Future<CallResult> StoreSurvey::CallStore(const SurveyedStore& store, pb::RecoveryRequest action) {

@@ -26,7 +26,13 @@ class StoreSurvey {
   const SurveyedStores& GetStores() const { return stores_; }
   // Those that their servers have named, but that have failed or not yet answered.
   const SurveyedStores& GetSilentStores() const { return silent_stores_; }
-  const OwnerReports& GetOwnerReports() const { return owner_reports_; }
+  // Includes the watermarks that gateways have retained for the installation of `members`.
+  OwnerReports BuildOwnerReports(const SurveyedStores& members) const;
+  // The last map update of each gateway. Its installation ID is 0 if the running process has had
+  // it.
+  const std::map<std::string, pb::HistoryPosition>& GetGatewayPositions() const {
+    return gateway_positions_;
+  }
   // Returns whether `gateway` has stayed in contact long enough to have sent all its reports.
   bool HasSurveyedGateway(const std::string& gateway) const {
     return surveyed_gateways_.contains(gateway);
@@ -65,6 +71,9 @@ class StoreSurvey {
   SurveyedStores stores_;
   SurveyedStores silent_stores_;
   OwnerReports owner_reports_;
+  // By installation ID.
+  std::map<uint64_t, OwnerReports> retained_reports_;
+  std::map<std::string, pb::HistoryPosition> gateway_positions_;
   std::map<std::string, Time> first_gateway_contacts_;
   std::set<std::string> surveyed_gateways_;
   Status duplicate_error_;

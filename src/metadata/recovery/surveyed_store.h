@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -55,6 +56,18 @@ struct SurveyedStore {
 
 // By UUID.
 using SurveyedStores = std::map<std::string, SurveyedStore>;
+
+inline bool HasInstallation(const SurveyedStores& stores, uint64_t installation_id) {
+  return installation_id != 0 && std::ranges::any_of(stores, [&](const auto& entry) {
+           return entry.second.description.installation_id() == installation_id;
+         });
+}
+
+// Returns whether any of `stores` can be an old image.
+inline bool HasRestartedStore(const SurveyedStores& stores) {
+  return std::ranges::any_of(
+      stores, [](const auto& entry) { return !entry.second.description.earlier_boots().empty(); });
+}
 
 // What the owner with the highest generation, or its next process, has reported of each segment.
 using OwnerReports = std::map<SegmentId, pb::OwnedSegments::Segment>;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "metadata/change_witness.h"
 #include "paxos/witnessed_storage.h"
 #include "runtime/event_loop.h"
 
@@ -32,7 +33,10 @@ class SimulatedPaxosStorage {
   void ClearHostMemory() {
     witness_ = std::make_shared<paxos::CommitWitness>();
     history_ = std::make_shared<paxos::HistoryWitness>();
+    change_witness_ = std::make_shared<ChangeWitness>();
   }
+  // It shares the host memory of this storage.
+  std::shared_ptr<ChangeWitness> GetChangeWitness() const { return change_witness_; }
 
   uint64_t GetCommitCount() const { return commit_count_; }
 
@@ -42,6 +46,7 @@ class SimulatedPaxosStorage {
   paxos::StorageImage image_;
   std::shared_ptr<paxos::CommitWitness> witness_ = std::make_shared<paxos::CommitWitness>();
   std::shared_ptr<paxos::HistoryWitness> history_ = std::make_shared<paxos::HistoryWitness>();
+  std::shared_ptr<ChangeWitness> change_witness_ = std::make_shared<ChangeWitness>();
   Duration min_latency_ = 200us;
   Duration max_latency_ = 2ms;
   uint64_t commit_count_ = 0;

@@ -1,7 +1,6 @@
 // Every server is restored from a cold backup. Any host that has not rebooted is a witness.
 
 #include <absl/strings/match.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -50,6 +49,28 @@ class ColdBackupTest : public MirrorScenario {
     for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
   }
 
+  void RebootAllMachinesExcept(const SimulatedNode& witness) {
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node != &witness) node->PowerOff();
+    }
+  }
+
+  // Only --accept-data-loss then lets the cluster continue from the backup.
+  void ExpectRecoveryToBeRefused() {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+    auto& members = cluster_.GetMetadataNodes();
+    for (MetadataNode& node : members) {
+      node.Kill();
+      if (&node != &members[0]) node.Wipe();
+    }
+    const Status status = RunMetadataRecovery(cluster_, members[0], {});
+    ASSERT_TRUE(absl::StrContains(status.message(), "may be old images")) << status;
+    ASSERT_OK(RunMetadataRecovery(cluster_, members[0], {.accepts_data_loss = true}));
+    StartAllNodes();
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+    ASSERT_OK(RunRequest(kWriteFirstBlock));
+  }
+
   void ExpectRollbackToBeReported() {
     StartAllNodes();
     const Status status = cluster_.CallAdmin("attach_disk", kAttachment).status();
@@ -86,21 +107,28 @@ TEST_F(ColdBackupTest, OperatorCanAcceptIt) {
   ASSERT_OK(ReadDisk());
 }
 
-// An expected failure, which fails once its bug is fixed.
-TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostsOfTheMetadataServers) {
-  for (StorageNode* node : {left_, right_}) node->PowerOff();
+TEST_F(ColdBackupTest, HostOfTheRecoveringMemberStopsTheRecovery) {
+  RebootAllMachinesExcept(cluster_.GetMetadataNodes()[0]);
+  ExpectRecoveryToBeRefused();
+}
+
+TEST_F(ColdBackupTest, HostOfOneMetadataServerRevealsItAndInformsTheOthers) {
+  RebootAllMachinesExcept(cluster_.GetMetadataNodes()[2]);
   ExpectRollbackToBeReported();
-  auto& members = cluster_.GetMetadataNodes();
-  for (MetadataNode& node : members) {
-    node.Kill();
-    if (&node != &members[0]) node.Wipe();
-  }
-  const bool is_recovered = RunMetadataRecovery(cluster_, members[0], {}).ok();
+  ExpectRecoveryToBeRefused();
+}
+
+TEST_F(ColdBackupTest, HostOfAnEmptyMetadataServerRevealsIt) {
+  RebootAllMachinesExcept(cluster_.GetMetadataNodes()[2]);
+  cluster_.GetMetadataNodes()[2].Wipe();
+  ExpectRollbackToBeReported();
+}
+
+TEST_F(ColdBackupTest, LastUpdateOfAGatewayStopsTheRecovery) {
+  // gateway-1 has no watermark of the disk.
+  RebootAllMachinesExcept(GetGateway(1));
   StartAllNodes();
-  // A read of the old data would also fail the check of the History.
-  const bool is_old_image_healthy = is_recovered && cluster_.WaitUntilHealthy().ok() &&
-                                    cluster_.CallAdmin("attach_disk", kAttachment).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old_image_healthy), "is_old_image_healthy");
+  ExpectRecoveryToBeRefused();
 }
 
 class RefutedStoreTest : public MirrorScenarioWithServers<2> {};

@@ -208,6 +208,51 @@ TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfAnImageHasNoDisk) {
               Contains(HasSubstr("disk recover")));
 }
 
+enum class GatewayRestart { kNone, kBeforeDetach, kAfterDetach };
+
+class DetachedDiskTest : public RecoveryWitnessTest,
+                         public testing::WithParamInterface<GatewayRestart> {};
+
+TEST_P(DetachedDiskTest, GatewayRevealsAnOldImage) {
+  const StorageNode::Image image = left_->SaveImage();
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  if (GetParam() == GatewayRestart::kBeforeDetach) GetGateway(0).Kill();
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  GetGateway(0).Start();
+  simulation_.RunFor(3s);
+  if (GetParam() == GatewayRestart::kAfterDetach) GetGateway(0).Kill();
+  DestroyMetadata();
+  left_->PowerOff();
+  left_->RestoreImage(image);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("disk recover")));
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, DetachedDiskTest,
+                         testing::Values(GatewayRestart::kNone, GatewayRestart::kBeforeDetach,
+                                         GatewayRestart::kAfterDetach));
+
+TEST_F(RecoveryWitnessTest, TermWithoutAChangeToADiskIsNoSignOfOldImages) {
+  cluster_.FindLeader()->GetServer()->HandOver();
+  simulation_.RunFor(2s);
+  GetGateway(1).Kill();
+  GetGateway(1).Start();
+  simulation_.RunFor(1s);
+  DestroyMetadata();
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->Start();
+  }
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/false));
   CrashOwner();

@@ -52,6 +52,36 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
   EXPECT_FALSE(std::filesystem::exists(path));
 }
 
+TEST_F(HostWatermarksTest, RetainedVersionsOnlyRiseAndSurviveARestart) {
+  constexpr uint64_t kInstallationId = 9;
+  HostWatermarks store = OpenStore();
+  store.CreateArray(kInstance, /*disk=*/1, 2).value()[0].Store({3, 4});
+  store.RetireArray(kInstance, /*disk=*/1, kInstallationId);
+  store.CreateArray(kInstance, /*disk=*/1, 2).value()[1].Store({5, 0}, /*base=*/{3, 2});
+  store.RetireArray(kInstance, /*disk=*/1, kInstallationId);
+  HostWatermarks restarted = OpenStore();
+  EXPECT_EQ(restarted.CheckInstancesHaveEnded({kInstance}), absl::OkStatus());
+  EXPECT_TRUE(restarted.LoadArrays().empty());
+  pb::Response response;
+  restarted.AddRetainedWatermarks(/*shard_index=*/1, /*shard_count=*/2, response);
+  EXPECT_EQ(response.ShortDebugString(),
+            "retained_watermarks { instance: 9 "
+            "watermarks { segment { disk: 1 } version { generation: 3 sequence: 4 } } "
+            "watermarks { segment { disk: 1 index: 1 } version { generation: 3 sequence: 2 } } }");
+}
+
+TEST_F(HostWatermarksTest, RetainedArraysAreLimited) {
+  HostWatermarks store(HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kMiB));
+  const auto retire_disk = [&](DiskId disk, uint64_t installation_id) {
+    store.CreateArray(kInstance, disk, kMaxSlotCount).value()[0].Store({1, 1});
+    store.RetireArray(kInstance, disk, installation_id);
+  };
+  for (DiskId disk = 1; disk <= 200; ++disk) retire_disk(disk, /*installation_id=*/9);
+  EXPECT_EQ(store.ListArrays().size(), WatermarkStore::kMaxRetainedSegmentCount / kMaxSlotCount);
+  retire_disk(/*disk=*/1, /*installation_id=*/11);
+  EXPECT_EQ(store.ListArrays().size(), 1);
+}
+
 TEST_F(HostWatermarksTest, ArraysSurviveASuccessorThatOutlivesItsPredecessor) {
   HostWatermarks successor = OpenStore();
   successor.CreateArray(kInstance, /*disk=*/1, 1).value()[0].Store({3, 4});
