@@ -45,10 +45,10 @@ No returning node has a trace, so this equals the restart without one server tha
 Requiring both storage servers would break that promise for a sole member, and refusing the trust would leave a lost server without a remedy.
 Erase the original directory of a member that has moved.
 
-The same tester found two waits that this fix has added, and that are also open:
+The same tester found two waits that this fix has added:
 
 - A sole member's process restarts, and only one of three or more storage servers is up. It bypasses no server, even for a running owner, until two have recorded its term.
   Exempting a matched member was considered, but an image of an earlier clean stop would then pass without the only server that has the writes.
   The member would have to remember whether a start since that stop is recorded. The test is `KnownBugRunningOwnerWaitsForASecondStorageServer`.
-- A gateway starts more than 16 times while it cannot register. Its instance lock then no longer lists the registered instance, so it counts as rebooted.
-  A longer list only moves the limit; the lock would have to mark the instances that have registered. The test is `test_gateway_restart_loop_keeps_the_proof`.
+- A gateway started more than 16 times while it could not register. Its instance lock then no longer listed the registered instance, so it counted as rebooted.
+  That is fixed, at no cost: the lock marks the last registered instance, and keeps it. The test is `test_gateway_restart_loop_keeps_the_proof`.

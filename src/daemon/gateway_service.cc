@@ -99,7 +99,15 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   const auto last_update = std::make_shared<LastUpdateFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
                          last_update->Open(config.runtime_directory / "last-update"));
-  options.client.save_update_position = std::bind_front(&LastUpdateFile::SavePosition, last_update);
+  options.client.save_update_position =
+      [last_update, directory = config.runtime_directory, instance_id = options.client.instance_id,
+       once = std::make_shared<std::once_flag>()](const UpdatePosition& position) {
+        last_update->SavePosition(position);
+        std::call_once(*once, [&] {
+          const Status status = MarkInstanceRegistered(directory, instance_id);
+          if (!status.ok()) spdlog::warn("{}", GetMessage(status));
+        });
+      };
   const auto revocations = std::make_shared<RevocationFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.revoked_serials,
                          revocations->Open(config.state_directory / "revocations"));

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import PETAL_BINARY, LocalCluster, run_process, wait_until
 from machine_reboot import clear_host_memory, power_off
 from nbd_io import has_pattern, write_pattern
@@ -115,7 +114,6 @@ def test_killed_processes_need_no_witness(new_cluster: LocalCluster, metadata_co
     assert_serves(new_cluster)
 
 
-@mark_known_bug("a gateway lists only its last 16 exited instances")
 def test_gateway_restart_loop_keeps_the_proof(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.create("--metadata-servers", 1, server_count=2)
@@ -130,9 +128,7 @@ def test_gateway_restart_loop_keeps_the_proof(new_cluster: LocalCluster) -> None
                    "the gateway has recorded its instance")
         cluster.stop_node("gateway-0")
     start_all_except(cluster, "storage-1")
-    result = run_process(PETAL_BINARY, "--config", cluster.config_path, "disk", "list",
-                         "--timeout", 5)
-    check_promise(result.returncode == 0, result.stderr)
+    cluster.run("disk", "list")
 
 
 @pytest.mark.parametrize("lost_node", ["metadata-0", "storage-0"])
