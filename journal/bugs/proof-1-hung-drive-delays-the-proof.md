@@ -6,6 +6,8 @@
 
 **Cause.** `RecordProof` counts the hung server, and waits for its record.
 
-**Tried.** No fix yet. A record on the other server alone would probably bring W70 back.
+**Why it stays.** The rebooted member cannot tell itself from a copy on another machine. If a record on the healthy server sufficed, the copy could attach a disk and write it there alone.
+That server then fails, the other one's machine reboots and its drive recovers, and the original member starts on its first machine. The running nodes now have the bytes of a sole member that was
+killed and starts without one storage server, which [must serve](../../docs/promises.md#old-images). They would serve old data.
 
-**Test.** None yet.
+**Test.** The expected failure `TwoServerProofTest.KnownBugHungDriveDelaysTheProof`.

@@ -14,7 +14,10 @@ last one of each disk, which the disk's record now keeps. A new gateway renews t
 **Rejected.** Accepting a gateway's watermarks after the recovery. The disk may have served by then, and the recovered state cannot check
 that the gateway owned it, so one gateway could stop the disks of others.
 
-**What remains.** A stopped gateway that no surviving device or backup has heard of cannot be awaited. Every running node then has the bytes of a cluster in which it never existed.
+**What remains.** A gateway registers for the first time while one server is down, and after the image of the other. It writes, and stops, and the metadata is lost with its hosts' memory.
+`WitnessLimitTest` runs that history (`KnownBugRecoveryAwaitsNoUnrecordedGateway`) beside one in which the server only reboots (`RecoveryAfterARebootNeedsNoOption`).
+No node that runs during the recovery has existed beside that gateway, so no record can differ between them. The only rule left is to refuse every recovery after a reboot,
+which would make `--accept-data-loss` routine, and with it disable the checks that do have evidence. If a metadata host has not rebooted, [it now stops the recovery](witness-5-recovery-ignores-refuting-hosts.md).
 
 **Cost.** After the restart of a storage server, a recovery needs every known gateway, or `--accept-data-loss`. The record's field needs feature level 4.
 

@@ -22,10 +22,10 @@ the disk had had no owner since its last write, so its rolled-back replicas look
 A sole metadata server that is restored on a running machine needs `metadata recover`. A gateway that knows of a lost history delays the proof until it is stopped.
 The registration has one new field, which only the leader reads, so it needs no feature level.
 
-**Tests.** `ColdBackupTest` and `RefutedStoreTest`.
+**Tests.** `ColdBackupTest` and `RefutedStoreTest`. `KnownBugRolledBackDeviceDelaysTheProof` shows the wait.
 
 **A regression of this fix.** An independent tester (a model) moved the metadata servers to other machines and back, with their latest data.
 Host memory held only a checksum, so newer data also counted as an old image, and the cluster demanded a recovery. A second segment of host memory now holds the
 member's identity and its boot and vote counts. Storage with a later boot counts as after a reboot. The first segment keeps its layout, so that an upgrade is no reboot.
-Storage of another identity, as after a `metadata recover` in another IPC namespace, still counts as an old image.
-The test is `MembersThatReturnWithTheirLatestDataAreNoOldImages`.
+So does storage of a new identity that has never booted, as after a `metadata recover` in another IPC namespace; the host still refutes it if it lacks a change to a disk.
+The tests are `MembersThatReturnWithTheirLatestDataAreNoOldImages` and `RecoveryWithoutTheHostMemoryIsNoOldImage`.

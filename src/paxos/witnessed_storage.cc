@@ -30,7 +30,8 @@ class WitnessedStorage final : public Storage {
     if (checksum == witness_->durable_checksum || checksum == witness_->pending_checksum) {
       image.is_latest = true;
       RecordDurableCommit(checksum, history);
-    } else if (witness_->durable_checksum != 0 && !HasLaterBoot(history)) {
+    } else if (witness_->durable_checksum != 0 && !HasLaterBoot(history) &&
+               !IsUnusedIdentity(history)) {
       image.is_latest = false;
     }
     return image;
@@ -68,6 +69,13 @@ class WitnessedStorage final : public Storage {
            history.member_id() == history_->member_id &&
            history.boot_count() > history_->boot_count &&
            history.initial_vote_count() >= history_->vote_count;
+  }
+
+  // Returns whether `history` belongs to another identity that has never run, as after a
+  // ForceNewGroup without this host memory.
+  bool IsUnusedIdentity(const VoteHistory& history) const {
+    return history_->checksum == witness_->durable_checksum && history.member_id() != 0 &&
+           history.member_id() != history_->member_id && history.boot_count() == 0;
   }
 
   std::shared_ptr<CommitWitness> witness_;

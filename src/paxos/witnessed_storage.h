@@ -28,7 +28,7 @@ struct HistoryWitness {
 
 // Returns a storage that records each commit of `storage` in `witness` and `history`, and that sets
 // StorageImage::is_latest if it loads the last recorded one. That stays unset if the member has
-// booted on another host since.
+// booted on another host since, or has a new identity that has never booted.
 std::unique_ptr<Storage> AddCommitWitness(std::unique_ptr<Storage> storage,
                                           std::shared_ptr<CommitWitness> witness,
                                           std::shared_ptr<HistoryWitness> history);

@@ -265,6 +265,41 @@ TEST_P(StateProofTest, KnownBugCommandsWaitAlthoughAMajorityRuns) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
 }
 
+TEST_P(StateProofTest, KnownBugRestartedMemberWaitsForARebootedOwner) {
+  GetGateway(0).PowerOff();
+  RestartWithoutOneServerOfEachRole();
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(StateProofTest, KnownBugRolledBackDeviceDelaysTheProof) {
+  const StorageNode::Image image = GetStorage(0).SaveImage();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(10s);
+  GetStorage(0).PowerOff();
+  GetStorage(0).RestoreImage(image);
+  CyclePower({&GetMetadata(1)});
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(StateProofTest, RecoveryWithoutTheHostMemoryIsNoOldImage) {
+  DestroyMetadata();
+  SimulatedPaxosStorage daemon_storage = GetMetadata(0).GetStorage();
+  GetMetadata(0).GetStorage().ClearHostMemory();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  daemon_storage.RestoreImage(GetMetadata(0).GetStorage().CopyImage());
+  GetMetadata(0).GetStorage() = daemon_storage;
+  GetMetadata(0).Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_P(StateProofTest, RunningOwnerIsAWitnessForItsDisk) {
   RebootBesideDeadServers();
   ASSERT_OK(WriteDisk());
@@ -318,6 +353,34 @@ TEST_P(TwoServerProofTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
   ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
   const bool is_answered = ListDisks().ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+TEST_P(TwoServerProofTest, KnownBugHungDriveDelaysTheProof) {
+  GetMetadata(2).PowerOff();
+  GetMetadata(0).PowerOff();
+  GetStorage(1).GetDrives()[0]->SetHung(true);
+  GetMetadata(0).Start();
+  simulation_.RunFor(20s);
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetStorage(1).GetDrives()[0]->SetHung(false);
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(TwoServerProofTest, KnownBugLibraryClientWaitsBesideARebootedMember) {
+  const std::vector<uint8_t> data(kBlockSize, 1);
+  bool is_written = false;
+  std::shared_ptr<Disk> disk = AttachToLibraryClient();
+  ASSERT_NE(disk, nullptr);
+  RebootBesideDeadServers();
+  std::exchange(disk, nullptr)->Write(0, data, [&](const Status& status) {
+    is_written = status.ok();
+  });
+  simulation_.RunFor(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  GetMetadata(2).Start();
+  EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+  command_.Crash(CrashKind::kKill);
 }
 
 // The original would not wait for that client, and so would miss the bypass.
