@@ -43,7 +43,6 @@ osapi_volume_listen_port = {cinder_port}
 glance_api_servers = http://127.0.0.1:{glance_port}
 verify_glance_signatures = disabled
 scheduler_driver_init_wait_time = 1
-scheduler_max_attempts = 1
 periodic_fuzzy_delay = 0
 backend_stats_polling_interval = 3
 periodic_interval = 1
@@ -128,7 +127,7 @@ class Cloud(contextlib.ExitStack):
             additional_headers={"X-Service-Roles": "service"})
         self.cinder = cinderclient.client.Client("3.68", session=session)
 
-    def start_cinder(self, **backend_options: object) -> None:
+    def start_cinder(self, scheduler_attempt_count: int = 1, **backend_options: object) -> None:
         """Starts it with the configuration of docs/openstack.md, and `backend_options`."""
         def has_pool() -> Any:
             assert self.cinder_process.poll() is None, "Cinder exited"
@@ -140,7 +139,8 @@ class Cloud(contextlib.ExitStack):
                              "--output", self.directory / "petal.pem")
         self.cinder_process: subprocess.Popen[str] = self._start_service(
             "cinder", "".join(list_code_blocks("ini", "openstack")) + CINDER_CONFIG
-            + "".join(f"{name} = {value}\n" for name, value in backend_options.items()))
+            + "".join(f"{name} = {value}\n" for name, value in backend_options.items())
+            + f"[DEFAULT]\nscheduler_max_attempts = {scheduler_attempt_count}\n")
         wait_until(has_pool, "the scheduler knows the back end")
 
     def kill_cinder(self) -> None:

@@ -212,6 +212,35 @@ def test_replacement_ignores_the_staged_disk_of_an_earlier_request(cloud):
         verify_volume(cloud, volume, expected_data)
 
 
+def test_cleanup_of_a_failed_creation_spares_the_next_attempt(cloud):
+    start_cloud(cloud, scheduler_attempt_count=3)
+    with cloud.hold_command("before", "disk show"):
+        with cloud.hold_command("after", "disk create") as wait_until_held:
+            volume = cloud.cinder.volumes.create(1)
+            wait_until_held()
+            # This fails the first attempt's next command.
+            cloud.cluster.run("disk", "delete", f"volume-{volume.id}")
+        # The second attempt either ends before the held cleanup, or waits for it.
+        deadline = time.monotonic() + 5
+        wait_until(lambda: volume.get() or volume.status == "available"
+                   or time.monotonic() > deadline, "the second attempt has had time")
+    wait_for_status(volume)
+    # A clone waits for its source's lock, and so for the cleanup.
+    cloud.create_volume(source_volid=volume.id)
+    verify_volume(cloud, volume, write_random_data(cloud, volume))
+
+
+def test_clone_ignores_the_disk_of_an_earlier_attempt(cloud):
+    start_cloud(cloud)
+    source = cloud.create_volume()
+    data = write_random_data(cloud, source)
+    with cloud.hold_command("before", "disk show") as wait_until_held:
+        clone = cloud.cinder.volumes.create(1, source_volid=source.id)
+        wait_until_held()
+        cloud.cluster.run("disk", "create", f"volume-{clone.id}", "--size", "1G")
+    verify_volume(cloud, wait_for_status(clone), data)
+
+
 def test_retype_keeps_the_copies_of_descendants(cloud):
     start_cloud(cloud)
     create_volume_type(cloud, "gold", "3")

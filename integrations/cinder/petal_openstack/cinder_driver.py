@@ -46,13 +46,18 @@ cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 
 def get_disk_lock(volume_id: str) -> Any:
-    """It serializes what replaces, converts or deletes the volume's disks and snapshots."""
+    """It serializes what creates, replaces, converts or deletes the volume's disks and snapshots."""
     return coordination.COORDINATOR.get_lock(f"petal-{volume_id}-disk")
 
 
 def list_snapshots(volume: Any) -> list[Any]:
     return list(objects.SnapshotList.get_all_for_volume(cinder_context.get_admin_context(),
                                                         volume.id))
+
+
+def fetch_current_volume(volume: Any) -> Any:
+    """Returns the volume's row, which another request may have changed meanwhile."""
+    return objects.Volume.get_by_id(cinder_context.get_admin_context(), volume.id)
 
 
 def wait_for_pending_copies(volume: Any) -> None:
@@ -182,13 +187,14 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
 
     def create_volume(self, volume: Any) -> None:
         settings = load_new_volume_settings(volume)
-        self._petal.run("disk", "create", volume.name, "--size", volume.size * GIB,
-                        *settings.list_copy_options(), ignored_codes=["already_exists"])
+        with get_disk_lock(volume.id):
+            self._petal.run("disk", "create", volume.name, "--size", volume.size * GIB,
+                            *settings.list_copy_options(), ignored_codes=["already_exists"])
         self._set_limits(volume.name, settings)
 
     def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
         settings = load_new_volume_settings(volume)
-        with get_disk_lock(snapshot.volume_id):
+        with get_disk_lock(volume.id), get_disk_lock(snapshot.volume_id):
             disk_name = self._disks.locate_snapshot(snapshot.volume_name, snapshot.name)
             self._disks.clone_snapshot(f"{disk_name}@{snapshot.name}", volume.name,
                                        settings.list_copy_options())
@@ -196,7 +202,11 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
 
     def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
         settings = load_new_volume_settings(volume)
-        with get_disk_lock(src_vref.id):
+        with get_disk_lock(volume.id), get_disk_lock(src_vref.id):
+            # An earlier attempt that missed the image cache can have left an empty disk.
+            if (self._disks.find_disk(volume.name)
+                    and fetch_current_volume(volume).status in ("creating", "downloading")):
+                self._disks.delete_disk(volume.name)
             self._disks.clone_disk(src_vref.name, volume.name, settings.list_copy_options())
         self._finish_clone(volume.name, volume.size, settings)
 
@@ -218,6 +228,11 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
     def delete_volume(self, volume: Any) -> None:
         busy_error = exception.VolumeIsBusy(volume_name=volume.name)
         with get_disk_lock(volume.id), translate_in_use(busy_error):
+            # Without a host, this is the cleanup of a failed creation. Cinder has already sent the
+            # next attempt, whose back end may use the same cluster.
+            if not volume.host and (not self._disks.find_disk(volume.name)
+                                    or fetch_current_volume(volume).host):
+                return
             # A cascading deletion continues after a busy snapshot.
             if list_snapshots(volume):
                 raise busy_error
