@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "protocol/peer_probe.h"
 #include "protocol/problem_kinds.h"
+#include "protocol/unseen_changes.h"
 
 namespace petal {
 namespace {
@@ -135,6 +136,32 @@ void DiskSession::SetGeneration(Generation generation) {
   UpdateFlattener();
 }
 
+void DiskSession::UpdateExclusiveGeneration(Generation skipped_count) {
+  // A gateway that was paused or cut off can miss a whole attachment of another one.
+  may_have_been_shared_ |=
+      view_.is_shared() || (skipped_count != 0 && skipped_count != kUnseenChangeCount - 1);
+  if (!may_have_been_shared_) return;
+  const bool is_owner = view_.owner_instance() == instance_id_;
+  if (is_owner ? view_.ownership_period_start() > last_generation_
+               : last_generation_ == ended_generation_) {
+    for (Segment& segment : segments_) {
+      segment.SetExclusiveGeneration(is_owner ? view_.ownership_period_start()
+                                              : view_.generation() + 1);
+    }
+  }
+  if (is_owner) may_have_been_shared_ = view_.is_shared();
+}
+
+bool DiskSession::RequestExclusiveAccess() {
+  if (may_have_been_shared_ && generation_ == 0) {
+    access_request_deadline_ = context_.GetLoop().GetTime() + kOwnerRetryInterval;
+    UpdateOwnership();
+    return false;
+  }
+  return std::ranges::none_of(
+      segments_, [](const Segment& segment) { return segment.GetExclusiveTime() == Time::max(); });
+}
+
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const pb::DiskView old_view = std::exchange(view_, view);
   const bool is_owner = view.owner_instance() == instance_id_;
@@ -160,6 +187,9 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const auto is_still_attached = [&](Layer layer) {
     return HasExport(layer) && FindAttachmentId(view, layer) == FindAttachmentId(old_view, layer);
   };
+  UpdateExclusiveGeneration(is_still_attached(0) && view.generation() > old_view.generation()
+                                ? view.generation() - old_view.generation() - 1
+                                : 0);
   awaits_first_owner_ =
       view.owner_instance() == 0 && (awaits_first_owner_ || !is_still_attached(0));
   if (!is_still_attached(0)) {
@@ -225,7 +255,8 @@ void DiskSession::UpdateOwnership() {
 std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     if (IsSharedVhostUserDisk(view_)) return std::nullopt;
-    const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
+    const bool has_work = !deferred_.empty() || !pipeline_.IsIdle() ||
+                          context_.GetLoop().GetTime() < access_request_deadline_;
     // An idle gateway must not end the ownership period of one that has unfinished writes.
     const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
                          (view_.owner_instance() == 0 &&

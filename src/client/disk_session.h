@@ -38,6 +38,8 @@ class DiskSession {
     if (limiter_.TryAdmit(request)) SubmitAdmitted(request);
   }
   bool IsThrottled() const { return !limiter_.IsEmpty(); }
+  // See Disk::RequestExclusiveAccess.
+  bool RequestExclusiveAccess();
   // See Disk::DescribeWait.
   std::string DescribeWait(uint64_t offset) const;
   // Reports a stalled request and recent errors.
@@ -83,6 +85,9 @@ class DiskSession {
   // Admits requests while one is stuck and the gateway that asked for the disk has been detached.
   void UpdateReleasePostponement();
   void SetGeneration(Generation generation);
+  // Tells the segments if another gateway may have served a client of this attachment.
+  // `skipped_count` generations lie between `view_` and the previous view of the attachment.
+  void UpdateExclusiveGeneration(Generation skipped_count);
   void UpdateFlattener() { flattener_.Update(view_, view_.release_requested() ? 0 : generation_); }
   void ResolveAllWrites();
   void ReleaseIfWriteIsBlocked();
@@ -139,6 +144,10 @@ class DiskSession {
   bool is_release_postponed_ = false;
   // The disk has had no owner since this attachment began.
   bool awaits_first_owner_ = false;
+  // Another gateway may have had the disk attached since this one last owned it alone.
+  bool may_have_been_shared_ = false;
+  // Until this time, RequestExclusiveAccess acquires the disk as a request does.
+  Time access_request_deadline_;
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;

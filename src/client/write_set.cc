@@ -9,11 +9,18 @@ namespace petal {
 // The leader waits a whole period on its own clock, which may run at another rate.
 Duration WriteSet::GetLeasePeriod() const { return context_.GetTiming().read_lease * 9 / 10; }
 
+void WriteSet::SetExclusiveGeneration(Generation generation) {
+  exclusive_generation_ = generation;
+  exclusive_time_ = view_.config.generation >= generation ? handover_time_ : Time::max();
+}
+
 void WriteSet::SetView(const SegmentView& view) {
   const bool is_same_generation = view.config.generation == view_.config.generation;
   if (!is_same_generation) {
     watermark_ = 0;
     handover_time_ = context_.GetLoop().GetTime();
+    if (view.config.generation >= exclusive_generation_)
+      exclusive_time_ = std::min(exclusive_time_, handover_time_);
   }
   const auto old_members = std::exchange(members_, {});
   // Every takeover waits for the lease of the old view, so reads need not wait for new members.

@@ -24,7 +24,7 @@ struct GatewayOptions {
   // Requires TLS on a loopback address too. Every other TCP address always does.
   bool nbd_tls = false;
   // See NbdLimits::allows_multi_conn.
-  bool nbd_multi_conn = true;
+  bool nbd_multi_conn = false;
   // The file of a ConnectionResetter, for a gateway with TLS.
   std::filesystem::path connections_path;
   // Holds the attachments' own sockets. Shared by all threads; thread 0 opens it.

@@ -2,7 +2,6 @@
 
 import os
 import random
-import re
 import signal
 import tempfile
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from gateway_settings import configure_gateway
 from handover_proxy import STEPS, start_handover
 from local_cluster import (MIB, PETAL_BINARY, PORTS_PER_CLUSTER, TIMEOUT_SECONDS, get_petal_error,
                            get_release_binary, is_process_running, run_checked, run_petal,
@@ -21,13 +21,6 @@ from pipelined_load import PipelinedLoad
 from raw_nbd import (EXPORT_INFO_LENGTH, READ, SUCCESS_REPLY, WRITE, connect_until_greeting,
                      encode_negotiation, encode_request, receive_bytes)
 from verified_load import DISK_SIZE, VerifiedLoad
-
-
-def configure_gateway(cluster, **settings):
-    """Changes the node configuration, without a restart. The values are TOML."""
-    path = cluster.directory / "gateway-0/node.toml"
-    for key, value in settings.items():
-        path.write_text(f"{key} = {value}\n" + re.sub(f"(?m)^{key} =.*", "", path.read_text()))
 
 
 def issue_gateway_credential(cluster):
@@ -124,12 +117,13 @@ def test_superseded_tcp_connection_stays_fenced(cluster):
     superseded, writer, successor = open_nbd(uri), open_nbd(uri), open_nbd(uri)
     writer.pwrite(b"1", 0)
     cluster.hand_over_gateway()
+    # The writes do not overlap, so only their connections' roles refuse them.
     with pytest.raises(nbd.Error):
-        superseded.pwrite(b"0", 0)
-    successor.pwrite(b"2", 0)
+        superseded.pwrite(b"0", 1)
+    successor.pwrite(b"2", 2)
     with pytest.raises(nbd.Error):
         writer.pwrite(b"1", 0)
-    assert successor.pread(1, 0) == b"2"
+    assert successor.pread(3, 0) == b"1\x002"
 
 
 def test_handover_needs_no_metadata_server(cluster):

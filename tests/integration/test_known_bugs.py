@@ -5,14 +5,10 @@ import shlex
 import socket
 import subprocess
 
-import pytest
-
 from expected_failure import check_promise, mark_known_bug
 from local_cluster import MIB, TIMEOUT_SECONDS, wait_until
-from nbd_io import BLOCK_SIZE, connect_nbd, write_pattern
-from raw_nbd import (DISCONNECT, READ, SUCCESS_REPLY, WRITE, connect_raw, encode_request,
-                     receive_bytes)
-from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
+from nbd_io import BLOCK_SIZE, write_pattern
+from raw_nbd import DISCONNECT, READ, SUCCESS_REPLY, connect_raw, encode_request, receive_bytes
 from test_connected_clients import get_detach_error_code
 from test_gateway_handover import select_transport
 
@@ -21,27 +17,6 @@ def list_clients(cluster):
     """Returns None if the gateway of the disk "a" has not answered."""
     export = cluster.run_json("disk", "show", "a")["exports"][0]
     return export["clients"] if export["are_clients_known"] else None
-
-
-@mark_known_bug("the gateway cannot tell a proxy from a client that is still connected")
-@pytest.mark.parametrize("later_request", ["unix-write", "tcp-read", "shared-write"])
-def test_write_that_a_proxy_delays_follows_no_later_request(new_cluster, later_request):
-    cluster = new_cluster
-    cluster.create("--gateways", 2)
-    select_transport(cluster, "unix" if later_request == "unix-write" else "tcp")
-    later_uri = uri = cluster.create_attached_disk("a", "1G")
-    if later_request == "shared-write":
-        later_uri = cluster.attach_disk("a", "--shared", gateway="gateway-1")
-    # This stands for the connection of a proxy whose client has closed, and then reconnected.
-    with connect_raw(uri) as proxy_output, connect_nbd(later_uri) as handle:
-        write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
-        if later_request != "tcp-read":
-            handle.pwrite(NEW_BLOCK, 0)
-        expected = handle.pread(BLOCK_SIZE, 0)
-        with contextlib.suppress(ConnectionError):
-            proxy_output.sendall(encode_request(WRITE, 0, OLD_BLOCK))
-            receive_bytes(proxy_output, len(SUCCESS_REPLY))
-        check_promise(handle.pread(BLOCK_SIZE, 0) == expected, "the abandoned write took effect")
 
 
 @mark_known_bug("a close with unread input resets the connection")

@@ -29,6 +29,16 @@ void GrowDescriptorTable(const FileDescriptor& file) {
   const FileDescriptor duplicate(fcntl(file.Get(), F_DUPFD_CLOEXEC, descriptor));
 }
 
+// Sets the fields that the format of `offer` lacks.
+void UpgradeState(const pb::HandoverOffer& offer, pb::SavedGateway& saved) {
+  if (offer.version() != 1) return;
+  for (pb::SavedNbdConnection& connection : *saved.mutable_nbd_connections()) {
+    if (!connection.has_transmission()) continue;
+    connection.mutable_transmission()->set_is_direct(offer.settings().at("nbd_multi_conn") ==
+                                                     "true");
+  }
+}
+
 }  // namespace
 
 GatewayHandover::~GatewayHandover() {
@@ -115,6 +125,7 @@ Status GatewayHandover::RestoreThreads(const pb::HandoverMessage::State& state,
   return paused_threads_->RunJob([&](int index, Gateway& gateway) {
     ArenaMessage<pb::SavedGateway> saved;
     PETAL_RETURN_IF_ERROR(ReadMessageFile(thread_files.at(index).descriptors.back(), *saved));
+    UpgradeState(GetOffer(), *saved);
     return gateway.RestoreState(*saved, thread_files[index]);
   });
 }

@@ -19,11 +19,12 @@ constexpr Duration kConfirmationTimeout = 1s;
 }  // namespace
 
 ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies,
-                                 bool allows_multi_conn, Callback on_retry, Callback on_superseded)
+                                 bool is_direct, Callback on_retry, Callback on_superseded)
     : loop_(loop),
       group_(&group),
       replies_(replies),
-      allows_multi_conn_(allows_multi_conn),
+      is_direct_(is_direct),
+      start_time_(loop.GetTime()),
       on_retry_(std::move(on_retry)),
       on_superseded_(std::move(on_superseded)),
       retry_timer_(loop) {
@@ -42,11 +43,18 @@ void ConnectionFence::BeginRequest(uint64_t offset, uint64_t length) {
 
 ConnectionFence::Result ConnectionFence::AdmitRequest(bool is_write) {
   if (is_write && role_ == Role::kSuperseded) return Result::kClosed;
+  if (is_write && !MayFollowOtherConnections(request_.begin, request_.end - request_.begin)) {
+    spdlog::warn(
+        "closing an NBD connection, because its write overlaps a request of another one; see "
+        "nbd_multi_conn");
+    return Result::kClosed;
+  }
   if (!IsBehindConfirmation()) {
     const Requester::State state = is_write ? ConfirmWrite() : Requester::State::kOpen;
     if (state == Requester::State::kClosed) return Result::kClosed;
     if (state == Requester::State::kOpen) {
-      if (is_write && !allows_multi_conn_ && role_ == Role::kReader) BecomeOnlyWriter();
+      if (is_write && !is_direct_ && replies_.UsesTcp() && role_ == Role::kReader)
+        BecomeOnlyWriter();
       RecordAdmission();
       return Result::kAdmitted;
     }
@@ -116,6 +124,8 @@ void ConnectionFence::RecordAdmission() {
   confirmation_.reset();
   if (group_->members_.size() == 1) return;
   for (ConnectionFence* other : group_->members_) {
+    if (other != this && !other->is_direct_)
+      other->foreign_ranges_.Add(request_.begin, request_.end - request_.begin);
     if (!other->confirmation_ || !other->request_.Overlaps(request_)) continue;
     Time& conflict_time = other->confirmation_->conflict_time;
     conflict_time = std::max(conflict_time, request_.arrival_time);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/nbd/accessed_ranges.h"
 #include "gateway/nbd/reply_stream.h"
 
 namespace petal {
@@ -16,9 +17,11 @@ class SavedConnectionFence;
 // connections. A write that overlaps another connection's submitted request is admitted only if its
 // own connection was open after that request had arrived.
 //
-// A proxy hides a close. So without `allows_multi_conn`, a connection's first write also supersedes
-// all older connections, none of which writes again.
-class ConnectionFence {
+// A proxy hides a close, so a client that is not *direct* is known to have been open only at its
+// negotiation. It is closed at a write that overlaps any later request of another connection, or
+// that would follow another gateway's ownership. Over TCP, its first write also supersedes all
+// older connections, none of which writes again.
+class ConnectionFence final : public Requester {
   struct Access {
     bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
 
@@ -45,7 +48,7 @@ class ConnectionFence {
   };
 
   // `on_retry` must call AdmitRequest again, and `on_superseded` must close the connection.
-  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool allows_multi_conn,
+  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool is_direct,
                   Callback on_retry, Callback on_superseded);
   ~ConnectionFence() { Close(); }
 
@@ -56,6 +59,13 @@ class ConnectionFence {
   void BeginRequest(uint64_t offset, uint64_t length);
   // Call it directly before that request's first operation is submitted, until it is not kPending.
   Result AdmitRequest(bool is_write);
+
+  State CheckOpenSince(Time time) override { return replies_.CheckOpenSince(time); }
+  bool MayFollowOtherGateway(Time time) const override { return is_direct_ || time <= start_time_; }
+  bool MayFollowOtherConnections(uint64_t offset, uint64_t length) const override {
+    return !foreign_ranges_.Overlaps(offset, length);
+  }
+  void HandleSuspendedWrite() override { replies_.HandleSuspendedWrite(); }
 
   // `on_superseded` may be about to run.
   bool MayBeClosing() const { return role_ == Role::kSuperseded && retry_timer_.IsPending(); }
@@ -84,7 +94,11 @@ class ConnectionFence {
   EventLoop& loop_;
   Group* group_;  // Null once closed.
   ReplyStream& replies_;
-  const bool allows_multi_conn_;
+  const bool is_direct_;
+  // When the negotiation ended. The client has sent no request before.
+  Time start_time_;
+  // What the other connections have requested since `start_time_`. Empty if `is_direct_`.
+  AccessedRanges foreign_ranges_;
   Callback on_retry_;
   Callback on_superseded_;
   Role role_ = Role::kReader;

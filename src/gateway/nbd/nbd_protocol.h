@@ -188,6 +188,8 @@ struct Features {
   uint64_t export_size = 0;
   // The snapshot of the dirty bitmap; 0 if none is selected.
   uint32_t bitmap_layer = 0;
+  // No proxy can hide that the client has closed; see ConnectionFence.
+  bool is_direct = true;
 };
 
 }  // namespace petal::nbd

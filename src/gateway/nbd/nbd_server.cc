@@ -10,6 +10,11 @@
 #include "gateway/nbd/saved_stream.h"
 
 namespace petal {
+namespace {
+
+constexpr Duration kOwnershipPollInterval = 2ms;
+
+}  // namespace
 
 // Passes the events of a stream to its current phase. Once closed and idle it removes itself, from
 // the event loop.
@@ -69,7 +74,7 @@ class NbdServer::Connection final : public StreamHandler {
     const pb::SavedNbdTransmission& state = saved.transmission();
     StartTransmission(own_directory_->FindDisk(saved.disk_name()),
                       {state.has_structured_replies(), state.has_allocation_context(),
-                       state.export_size(), state.bitmap_layer()});
+                       state.export_size(), state.bitmap_layer(), state.is_direct()});
     transmission_->RestoreState(state);
   }
 
@@ -97,6 +102,7 @@ class NbdServer::Connection final : public StreamHandler {
   void Close() {
     if (transmission_) transmission_->Abandon();
     stream_.reset();
+    poll_timer_.Cancel();
     if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
   }
 
@@ -131,6 +137,9 @@ class NbdServer::Connection final : public StreamHandler {
         }
         server_.on_handover_(*stream_, negotiation_->CreateHandover(data.subspan(length)));
         Close();
+        break;
+      case NbdNegotiation::State::kAwaitingOwnership:
+        PollOwnership();
         break;
       case NbdNegotiation::State::kSucceeded:
         StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
@@ -169,10 +178,19 @@ class NbdServer::Connection final : public StreamHandler {
     negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
     timer_.Start(limits.negotiation_timeout, [this] { Close(); });
+    ownership_deadline_ = server_.loop_.GetTime() + limits.ownership_timeout;
+  }
+
+  // Offers the unconsumed option to the negotiation again.
+  void PollOwnership() {
+    if (server_.loop_.GetTime() >= ownership_deadline_) negotiation_->StopAwaitingOwnership();
+    stream_->SetReadingPaused(true);
+    poll_timer_.Start(kOwnershipPollInterval, [this] { stream_->SetReadingPaused(false); });
   }
 
   void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
     timer_.Cancel();
+    poll_timer_.Cancel();
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -198,6 +216,8 @@ class NbdServer::Connection final : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   // The negotiation timeout, or the removal.
   Timer timer_;
+  Timer poll_timer_{server_.loop_};
+  Time ownership_deadline_;
   std::optional<NbdNegotiation> negotiation_;
   std::optional<NbdTransmission> transmission_;
   // Valid with `transmission_`.

@@ -34,8 +34,8 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
                                                [this] { ReleaseExecutionShare(); });
                }),
       fence_(
-          resources.loop, disk_usage.fences, replies_, resources.limits.allows_multi_conn,
-          [this] { Resume(); }, [this] { on_finished_(); }),
+          resources.loop, disk_usage.fences, replies_, features.is_direct, [this] { Resume(); },
+          [this] { on_finished_(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
           [this] { on_finished_(); }) {}
@@ -211,12 +211,12 @@ void NbdTransmission::SubmitOperation(NbdOperation& operation) {
   } else if (header.command == Command::kRead) {
     disk_->Read(operation.offset, operation.GetData(), BindCompletion(operation));
   } else if (header.command == Command::kWrite) {
-    disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &replies_);
+    disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &fence_);
   } else if (header.HasFlag(nbd::kCommandFlagNoHole)) {
     disk_->WriteAllocatedZeroes(operation.offset, operation.length, BindCompletion(operation),
-                                &replies_);
+                                &fence_);
   } else {
-    disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &replies_);
+    disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &fence_);
   }
   operation.disk_request = disk_->GetLastRequestId();
 }
@@ -333,7 +333,15 @@ void NbdTransmission::QueryChanges(NbdOperation& operation, std::vector<DiskExte
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
   operation.disk_request = 0;
   // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
-  if (absl::IsCancelled(status) && stream_ != nullptr) on_finished_();
+  if (absl::IsCancelled(status) && stream_ != nullptr) {
+    if (!features_.is_direct) {
+      spdlog::warn(
+          "closing an NBD connection to disk {}, because its write would follow a request of "
+          "another client; see nbd_multi_conn",
+          disk_->GetName());
+    }
+    on_finished_();
+  }
   EndExecution(operation);
   ResumeWaiters();
   NbdRequest& request = *operation.request;

@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "storage/repair/merger.h"
-#include "storage/replica/range_set.h"
 
 namespace petal {
 

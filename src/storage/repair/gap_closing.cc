@@ -1,6 +1,6 @@
 #include "storage/repair/gap_closing.h"
 
-#include "storage/replica/range_set.h"
+#include "protocol/range_set.h"
 #include "storage/scrub/block_repairer.h"
 
 namespace petal {

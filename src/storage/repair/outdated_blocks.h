@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "protocol/replica_progress.h"
-#include "storage/replica/range_set.h"
 
 namespace petal {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/replica/range_set.h"
+#include "protocol/range_set.h"
 
 namespace petal {
 namespace {

@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "storage/repair/lost_records.h"
 #include "storage/repair/record_fetch.h"
-#include "storage/replica/range_set.h"
 #include "storage/replica/replica.h"
 
 namespace petal {
