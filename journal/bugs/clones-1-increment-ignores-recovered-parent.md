@@ -9,7 +9,7 @@ which the clone then shows. `snapshot diff` listed the range as `zero`, and an i
 The export computed the new digest from the same zeros, so the import accepted them.
 
 **Fix.** For a clone, `CompareSnapshots` looks up the zeroed ranges in the snapshot's extents, which include the parent's, and marks the allocated parts as data.
-A rollback already classified its ranges so, and the NBD bitmap does not distinguish zeros from data.
+A [rollback](clients-4-rollback-keeps-parent-data.md) had the same mistake. The NBD bitmap does not distinguish zeros from data.
 
 **Rejected.** Listing every zeroed range of a clone as data would change the output of `snapshot diff` for ordinary trims.
 

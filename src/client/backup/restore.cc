@@ -84,7 +84,10 @@ class Restore {
       PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
       PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(chunk)));
     }
-    // Even the trim of a hole can need space, for a clone's partial last block.
+    // Even the trim of a hole can need space, for a clone's partial last block. A clone's tombstone
+    // is listed as zero too, but shows the parent.
+    changes = FilterRanges(changes, /*has_data=*/false);
+    PETAL_CO_ASSIGN_OR_RETURN(changes, co_await ClassifyRanges(session_, *disk_, changes));
     holes_ = SubtractRanges(holes_, FilterRanges(changes, /*has_data=*/false));
     if (!is_undo) PETAL_CO_RETURN_IF_ERROR(co_await AllocateForTrims());
     PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
