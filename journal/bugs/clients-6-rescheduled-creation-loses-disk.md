@@ -5,13 +5,12 @@
 **Symptom.** Volumes are created during a metadata outage of 50 s. Afterwards they are `available`, and have no disk.
 
 **Cause.** Cinder first sends the next attempt to its scheduler, and then calls `delete_volume` for the failed one. Both waited for the cluster, and the deletion came second.
-The tests had `scheduler_max_attempts = 1`. By reading, a cache hit also took the empty disk of an earlier attempt for its clone.
+The tests had `scheduler_max_attempts = 1`.
 
 **Fix.** A creation takes the new volume's lock. The cleanup, which has no host, deletes a disk only if the volume's row still has no host after the disk was seen.
-A clone replaces an existing disk while the volume is still being created.
 
 **Rejected.** Deleting whenever the next attempt has another back end. Two back ends can use one cluster, and the driver cannot tell.
 
-**Cost.** If the next attempt goes to another cluster, the failed one's disk stays until an operator deletes it. A clone runs two more commands.
+**Cost.** If the next attempt goes to another cluster, the failed one's disk stays until an operator deletes it.
 
-**Tests.** `test_cleanup_of_a_failed_creation_spares_the_next_attempt` and `test_clone_ignores_the_disk_of_an_earlier_attempt`.
+**Test.** `test_cleanup_of_a_failed_creation_spares_the_next_attempt`.

@@ -241,6 +241,20 @@ def test_clone_ignores_the_disk_of_an_earlier_attempt(cloud):
     verify_volume(cloud, wait_for_status(clone), data)
 
 
+def test_extension_waits_for_an_accepted_snapshot(cloud):
+    start_cloud(cloud)
+    volume = cloud.create_volume()
+    data = write_random_data(cloud, volume)
+    with cloud.hold_command("before", "snapshot create") as wait_until_held:
+        snapshot = cloud.cinder.volume_snapshots.create(volume.id)
+        wait_until_held()
+        cloud.cinder.volumes.extend(volume, 2)
+        time.sleep(3)  # An extension that does not wait ends meanwhile.
+    wait_for_status(volume)
+    verify_volume(cloud, cloud.create_volume(snapshot_id=wait_for_status(snapshot).id), data)
+    verify_volume(cloud, volume, data, size_gib=2)
+
+
 def test_retype_keeps_the_copies_of_descendants(cloud):
     start_cloud(cloud)
     create_volume_type(cloud, "gold", "3")

@@ -46,7 +46,7 @@ cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 
 def get_disk_lock(volume_id: str) -> Any:
-    """It serializes what creates, replaces, converts or deletes the volume's disks and snapshots."""
+    """It serializes what creates, replaces, converts or deletes a volume's disks and snapshots."""
     return coordination.COORDINATOR.get_lock(f"petal-{volume_id}-disk")
 
 
@@ -61,7 +61,7 @@ def fetch_current_volume(volume: Any) -> Any:
 
 
 def wait_for_pending_copies(volume: Any) -> None:
-    """Waits for the accepted snapshots and clones of `volume`, which need its present content."""
+    """Waits for the accepted snapshots and clones of `volume`, which need its present state."""
     deadline = time.monotonic() + PENDING_COPY_TIMEOUT_SECONDS
     while (any(snapshot.status == "creating" for snapshot in list_snapshots(volume))
            or objects.VolumeList.get_all(
@@ -241,6 +241,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         self._retyped_ids.discard(volume.id)
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
+        wait_for_pending_copies(volume)
         self._petal.run("disk", "resize", volume.name, "--size", int(new_size) * GIB)
 
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any,
