@@ -4,8 +4,7 @@
 #define TAIL_START(s) MAX(REPORTED(s).acknowledged, REPORTED(s).run_start)
 #define HAS_SECOND_COPY(other, s) \
   (other != s && reports[other].is_present && REPORTED(other).last >= REPORTED(s).last && \
-   (!REPORTED(other).has_gap || \
-    (REPORTED(other).last == REPORTED(s).last && REPORTED(other).run_start <= TAIL_START(s))))
+   (!REPORTED(other).has_gap || REPORTED(other).run_start <= TAIL_START(s)))
 /* FindSoleTail. */
 #define HAS_SOLE_TAIL(s) \
   (TAIL_COPIES && !WITHOUT_tail_copy && CHANGES_GENERATION && required_version != 0 && \
@@ -19,10 +18,16 @@
   (REACHES_TWO_STORES && \
    (HAS_SOLE_TAIL(0) || HAS_SOLE_TAIL(1) || HAS_SOLE_TAIL(2) || HAS_SOLE_TAIL(3)))
 
-/* PlanTailCopy and SkipAndReplayTail. The replica's join_epoch stays 0, so it is no witness. */
+/* PlanTailCopies and SkipAndReplayTail. The skip clears the replica's join_epoch. */
+#define MAY_SKIP(s) \
+  (IN_WRITE_SET(epoch, s) || (TAIL_COPIES == BY_LISTING && ENTRY(epoch, s).join_epoch == 0))
+#define LACKS_TAIL_START(s, source) (reports[s].is_present && REPORTED(s).last < TAIL_START(source))
 #define CAN_COPY_TAIL(s, source) \
-  (HAS_SOLE_TAIL(source) && reports[s].is_present && replicas[s].is_sealed && \
-   IN_WRITE_SET(epoch, s) && !IS_IN_EVERY_WRITE_SET(s) && REPORTED(s).last < TAIL_START(source))
+  (HAS_SOLE_TAIL(source) && LACKS_TAIL_START(s, source) && replicas[s].is_sealed && MAY_SKIP(s))
+
+/* PlanTailSync. */
+#define IS_TAIL_SYNC_PLANNED(s, source) \
+  (HAS_SOLE_TAIL(source) && reports[s].is_present && REPORTED(s).last == REPORTED(source).last)
 
 inline start_tail_copy(s, source) {
   cancel_sync(s);
@@ -35,12 +40,20 @@ inline start_tail_copy(s, source) {
 
 hidden byte tail_joinable_stores;
 
+/* PlanTailListing. */
+inline build_listing_config(s) {
+  copy_config(NEXT, epoch);
+  set_entry(NEXT_ENTRY(s), OFFLINE, 0, 0)
+}
+
 /* PlanTailMember. */
 inline build_tail_config(source) {
   copy_config(NEXT, epoch);
   tail_joinable_stores = reachable_stores;
   FOR_STORES(store) {
     if
+    :: store == source && IS_MERGING(epoch, store) ->
+      set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, 0)
     :: store != source && IN_WRITE_SET(epoch, store) ->
       set_entry(NEXT_ENTRY(store), OFFLINE, ENTRY(epoch, store).incarnation, 0);
       tail_joinable_stores = tail_joinable_stores & ~(IS_CURRENT(epoch, store) << store)
@@ -50,7 +63,7 @@ inline build_tail_config(source) {
   adjust_replicas(tail_joinable_stores);
   FOR_STORES(store) {
     if
-    :: IS_CURRENT(epoch, store) ->
+    :: IS_CURRENT(epoch, store) && !IS_MERGING(epoch, store) ->
       set_entry(NEXT_ENTRY(store), CURRENT, ENTRY(epoch, store).incarnation, 0)
     :: NEXT_ENTRY(store).join_epoch == epoch + 1 ->
       NEXT_ENTRY(store).sealed_version = (SEALED_VERSIONS -> required_version : 0)

@@ -236,7 +236,8 @@ inline defer_merge(s) {
 }
 
 #define CAN_SYNC(s, source) \
-  (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && IS_SYNC_PLANNED(s, source) && \
+  (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && \
+   (IS_SYNC_PLANNED(s, source) || IS_TAIL_SYNC_PLANNED(s, source)) && \
    replicas[s].is_sealed && PROGRESS(s).has_gap && CAN_SYNC_FROM(PROGRESS(source), PROGRESS(s)))
 #define SYNC_POSITION(source) \
   (WITHOUT_sync_from_gap_base -> PROGRESS(source).last : GAP_BASE(PROGRESS(source)))
@@ -410,17 +411,33 @@ inline copy_tail(s, source) {
   d_step { !IS_CATCHING_UP && CAN_COPY_TAIL(s, source) -> start_tail_copy(s, source) }
 }
 
-/* Sealer::AddTailMember. The takeover then needs another seal. */
+/* The takeover then needs another seal. */
+inline activate_tail_config() {
+  activate_config();
+  ownerless_epoch = (ownerless_epoch == 0 -> epoch : ownerless_epoch);
+  has_proposal = true;
+  end_attempt()
+}
+
+/* Sealer::AddTailMember, below feature level 4. */
+inline list_tail_replica(s, source) {
+  d_step {
+    TAIL_COPIES == BY_LISTING && !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && epoch < CHANGES &&
+    ENTRY(epoch, s).state == ABSENT && HAS_BIT(reachable_stores, s) ->
+    build_listing_config(s);
+    activate_tail_config()
+  }
+}
+
+/* Sealer::AddTailMember. */
 inline add_tail_member(source) {
   d_step {
-    !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && !HAS_MERGING_REPLICA(epoch) && epoch < CHANGES ->
+    TAIL_COPIES == BY_JOINING && !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && epoch < CHANGES &&
+    (!HAS_MERGING_REPLICA(epoch) || IS_MERGING(epoch, source)) ->
     build_tail_config(source);
     if
     :: HAS_NEW_MEMBER(0) || HAS_NEW_MEMBER(1) || HAS_NEW_MEMBER(2) || HAS_NEW_MEMBER(3) ->
-      activate_config();
-      ownerless_epoch = (ownerless_epoch == 0 -> epoch : ownerless_epoch);
-      has_proposal = true;
-      end_attempt()
+      activate_tail_config()
     :: else -> free_configs()
     fi
   }

@@ -1,11 +1,14 @@
-# H57: a change of owner waits for an offline replica's slow device (open)
+# H57: a change of owner waited for an offline replica's slow device
 
 **Found by** an independent tester (a model) of overload.
 
-**Symptom.** Each change takes up to 3 s, although the current replicas are fast.
+**Symptom.** Each change took up to 3 s, although the current replicas were fast.
 
-**Cause.** The seal waits for the offline replica too.
+**Cause.** Every change of generation sealed the offline replicas too, and their reports wait for the device.
 
-**Tried.** No fix yet.
+**Fix.** If a member that has not restarted is the witness, and a member is complete, offline replicas are not sealed. They are still sealed if the only
+sealed member has a tail, which they may have too, or if they are listed as returned.
 
-**Test.** The expected failure `SlowOfflineReplicaBugTest.KnownBugChangeOfOwnerWaitsForItsDevice`.
+**Cost.** An offline replica that has missed no write rejoins by an empty delta sync, instead of becoming `current` with the change of owner.
+
+**Test.** `SlowOfflineReplicaTest.ChangeOfOwnerDoesNotWaitForItsDevice`, which was an expected failure.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/rules/replica_set.h"
+
 namespace petal {
 namespace {
 
@@ -25,54 +27,97 @@ std::optional<Tail> FindSoleTail(const SegmentFacts& facts, const SealEvidence& 
                             source->progress.acknowledged, source->progress.run_start})};
   const auto has_second_copy = [&](const ReplicaReport& report) {
     const ReplicaProgress& progress = report.progress;
-    return facts.GetStore(report.store).server != tail.server && progress.last == last &&
+    return facts.GetStore(report.store).server != tail.server && progress.last >= last &&
            (progress.IsComplete() ||
             progress.run_start <= std::max(tail.start, report.highest_watermark));
   };
   // ExcludeDamagedTails accepts a damaged tail only if no replica can replace it.
   if (last.generation != config.generation || last <= tail.start ||
       source->damaged_version > tail.start ||
-      std::ranges::any_of(evidence.reports, has_second_copy)) {
+      std::ranges::any_of(evidence.reports, has_second_copy) ||
+      std::ranges::any_of(evidence.excluded_reports, has_second_copy)) {
     return std::nullopt;
   }
   return tail;
 }
 
+bool MayReceiveTail(const SegmentFacts& facts, const Tail& tail, const ReplicaReport& report) {
+  const StoreFacts& store = facts.GetStore(report.store);
+  return store.server != tail.server && !store.MustLeave() && !store.has_conflict;
+}
+
+// Returns `config` without its members on other servers than that of `tail`.
+SegmentConfig BypassOtherServers(const SegmentFacts& facts, const Tail& tail,
+                                 SegmentConfig config) {
+  for (ReplicaEntry& entry : config.replicas) {
+    if (entry.IsInWriteSet() && facts.GetStore(entry.store).server != tail.server)
+      entry = MakeOfflineEntry(entry);
+  }
+  return config;
+}
+
 }  // namespace
 
-std::optional<CatchUpStep> PlanTailCopy(const SegmentFacts& facts, const SealEvidence& evidence,
+std::optional<ServerId> FindSoleTailServer(const SegmentFacts& facts, const SealEvidence& evidence,
+                                           const Requirement& requirement) {
+  const std::optional<Tail> tail = FindSoleTail(facts, evidence, requirement);
+  return tail ? std::optional(tail->server) : std::nullopt;
+}
+
+std::vector<CatchUpStep> PlanTailCopies(const SegmentFacts& facts, const SealEvidence& evidence,
+                                        const Requirement& requirement,
+                                        FeatureLevel feature_level) {
+  std::vector<CatchUpStep> steps;
+  const std::optional<Tail> tail = FindSoleTail(facts, evidence, requirement);
+  if (!tail) return steps;
+  for (const ReplicaReport& report : evidence.reports) {
+    const ReplicaEntry& entry = *facts.segment.config.FindReplica(report.store);
+    // A witness is behind the tail only after a rollback, so it proves nothing alone. An offline
+    // replica rejoins first, if it can.
+    const bool may_skip =
+        entry.IsInWriteSet() || (feature_level < kFeatureLevelV07 && !entry.IsReplaced());
+    if (may_skip && MayReceiveTail(facts, *tail, report) && report.progress.last < tail->start) {
+      steps.push_back({.store = report.store,
+                       .source = tail->source->store,
+                       .target = tail->source->progress.last,
+                       .run_start = tail->start});
+    }
+  }
+  return steps;
+}
+
+std::optional<CatchUpStep> PlanTailSync(const SegmentFacts& facts, const SealEvidence& evidence,
                                         const Requirement& requirement) {
   const std::optional<Tail> tail = FindSoleTail(facts, evidence, requirement);
   if (!tail) return std::nullopt;
+  const Version last = tail->source->progress.last;
   for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaEntry& entry = *facts.segment.config.FindReplica(report.store);
-    const StoreFacts& store = facts.GetStore(report.store);
-    // A skip would change the position of a witness.
-    if (entry.IsInWriteSet() && !IsInEveryWriteSet(entry, report) && !store.MustLeave() &&
-        store.server != tail->server && report.progress.last < tail->start) {
-      return CatchUpStep{.store = report.store,
-                         .source = tail->source->store,
-                         .target = tail->source->progress.last,
-                         .run_start = tail->start};
-    }
+    if (MayReceiveTail(facts, *tail, report) && report.progress.last == last)
+      return CatchUpStep{report.store, tail->source->store, last, CatchUpStep::Kind::kSync};
   }
   return std::nullopt;
 }
 
 std::optional<SegmentConfig> PlanTailMember(const SegmentFacts& facts, const SealEvidence& evidence,
                                             const Requirement& requirement, RuleActions& actions) {
-  const SegmentConfig& old_config = facts.segment.config;
   const std::optional<Tail> tail = FindSoleTail(facts, evidence, requirement);
-  if (!tail || old_config.HasMergingReplica()) return std::nullopt;
+  if (!tail) return std::nullopt;
+  SegmentConfig old_config = facts.segment.config;
+  // The source replica is complete, so its merge has ended.
+  ReplicaEntry& source =
+      *std::ranges::find(old_config.replicas, tail->source->store, &ReplicaEntry::store);
+  if (source.IsMerging())
+    source = {source.store, ReplicaState::kCurrent, tail->source->incarnation};
+  if (old_config.HasMergingReplica()) return std::nullopt;
+
   // AdjustReplicas chooses the members that a bypass of all other servers would add.
   SegmentFacts bypass_facts = facts;
-  SegmentConfig config = old_config;
+  SegmentConfig config = BypassOtherServers(facts, *tail, old_config);
   for (auto& [id, store] : bypass_facts.stores) {
-    auto* entry = std::ranges::find(config.replicas, id, &ReplicaEntry::store);
-    if (entry == config.replicas.end() || !entry->IsInWriteSet() || store.server == tail->server)
-      continue;
-    *entry = MakeOfflineEntry(*entry);
+    const ReplicaEntry* entry = old_config.FindReplica(id);
+    if (entry == nullptr || !entry->IsInWriteSet() || store.server == tail->server) continue;
     store.is_avoided = true;
+    if (!IsKeptOffline(facts, *entry)) config.replicas.erase(config.FindReplica(id));
   }
   AdjustReplicas(bypass_facts, config, actions);
   config.is_covered = false;
@@ -86,6 +131,20 @@ std::optional<SegmentConfig> PlanTailMember(const SegmentFacts& facts, const Sea
     has_new_member |= facts.GetStore(entry.store).server != tail->server;
   }
   return has_new_member ? std::optional(config) : std::nullopt;
+}
+
+std::optional<SegmentConfig> PlanTailListing(const SegmentFacts& facts,
+                                             const SealEvidence& evidence,
+                                             const Requirement& requirement, RuleActions& actions) {
+  const std::optional<Tail> tail = FindSoleTail(facts, evidence, requirement);
+  if (!tail) return std::nullopt;
+  SegmentConfig config = facts.segment.config;
+  SegmentConfig bypass = BypassOtherServers(facts, *tail, config);
+  JoinWriteSet(facts, tail->source->store, ReplicaState::kCurrent, bypass);
+  const StoreId store = ChooseAdditionalStore(facts, bypass, actions);
+  if (store == 0 || config.FindReplica(store) != nullptr) return std::nullopt;
+  config.replicas.push_back({store, ReplicaState::kReturned});
+  return config;
 }
 
 }  // namespace petal

@@ -131,6 +131,8 @@ void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requir
       continue;
     }
     MarkCovered("metadata.damaged_tail");
+    if (const ReplicaReport* source = FindReport(evidence, step.source))
+      evidence.excluded_reports.push_back(*source);
     std::erase_if(evidence.reports,
                   [&](const ReplicaReport& report) { return report.store == step.source; });
   }

@@ -33,6 +33,8 @@ struct ReplicaReport {
 
 struct SealEvidence {
   std::vector<ReplicaReport> reports;
+  // Those that were removed from `reports` because of a damaged write.
+  std::vector<ReplicaReport> excluded_reports;
   // Set if the owner has been sealed too.
   std::optional<Version> owner_watermark;
 };

@@ -408,7 +408,7 @@ TEST_F(SharedOwnerTest, ReadBetweenTwoStoredWritesSeesTheEarlierOne) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsPeerCannotCopyIt) {
+TEST_F(SharedOwnerTest, WriteWaitsIfItsPeerCannotCopyIt) {
   const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
   IsolateOwner({servers[0]});
   const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
@@ -424,8 +424,7 @@ TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsPeerCannotCopyIt) {
     network_.UnblockLink("gateway-0", node->GetName());
     network_.UnblockLink(node->GetName(), "gateway-0");
   }
-  const StatusCode code = WaitForResult(result);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kDeadlineExceeded), "ABORTED");
+  EXPECT_EQ(WaitForResult(result), StatusCode::kDeadlineExceeded);
 }
 
 TEST_F(SharedOwnerTest, OnlyTheLostPartsOfAWriteAreRepeated) {

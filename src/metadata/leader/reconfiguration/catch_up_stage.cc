@@ -45,8 +45,16 @@ Task<> CatchUpStage::ReplayAndMerge(SealAttempt& attempt, const Requirement& req
 }
 
 Task<> CatchUpStage::CopyTail(SealAttempt& attempt, const Requirement& requirement) {
+  for (const CatchUpStep& step :
+       PlanTailCopies(attempt.facts, attempt.evidence, requirement, context_.state.feature_level)) {
+    if (!FindSoleTailServer(attempt.facts, attempt.evidence, requirement)) break;
+    co_await RunSteps(attempt, std::vector<CatchUpStep>(1, step));
+  }
+}
+
+Task<> CatchUpStage::SyncTail(SealAttempt& attempt, const Requirement& requirement) {
   const std::optional<CatchUpStep> step =
-      PlanTailCopy(attempt.facts, attempt.evidence, requirement);
+      PlanTailSync(attempt.facts, attempt.evidence, requirement);
   if (step) co_await RunSteps(attempt, std::vector<CatchUpStep>(1, *step));
 }
 

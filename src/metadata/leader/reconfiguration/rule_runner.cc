@@ -126,8 +126,13 @@ void RuleRunner::UpdateStores(SegmentId id, SegmentFacts& facts) const {
 
 StoreId RuleRunner::ChooseCandidate(SegmentId id, const SegmentConfig& config) {
   const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
+  // For PlanTailListing: a server before 0.7.0 cannot copy a tail.
+  const bool precedes_takeover =
+      config.generation != context_.state.disks.at(id.disk).record.generation();
+  const FeatureLevel needed_level = precedes_takeover ? kFeatureLevelV07 : kMinFeatureLevel;
   const StoreId spare = spares_.ChooseSpare(id, config, [&](StoreId store) {
     return may_join(store) && HasDirectPath(store) &&
+           servers_.FindSession(store)->channel->GetPeer().feature_level() >= needed_level &&
            !detector_.IsSuspected(context_.state.GetAddress(store));
   });
   // A suspected store is probably alive, and without a spare writes would get one copy.

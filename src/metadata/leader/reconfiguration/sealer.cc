@@ -10,6 +10,7 @@
 #include "metadata/rules/bypass_rules.h"
 #include "metadata/rules/two_copy_rules.h"
 #include "metadata/rules/witness_rules.h"
+#include "protocol/conversions.h"
 
 namespace petal {
 namespace {
@@ -21,8 +22,9 @@ constexpr Duration kExpelledStorePollInterval = 1s;
 constexpr Duration kReturnTimeout = 3s;
 // From the start of an attempt, for an isolated member that has not answered through the owner.
 constexpr Duration kMemberProbeTimeout = 3s;
-// Once this many new members have failed to copy a tail, no second server is taken to be able to.
-constexpr int kMaxTailMemberCount = 3;
+// Once this many new members have failed to copy a tail, the next ones join at this interval.
+constexpr int kUndelayedTailMemberCount = 3;
+constexpr Duration kTailMemberInterval = 10s;
 
 // Returns whether only the survivor stays, and a member that is not current leaves.
 bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -63,11 +65,13 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
-    rules_.UpdateSpareSpace(id, attempt.facts, *config);
-    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, attempt.facts, &*config);
-    if (epoch != 0 && config->generation != segment.config.generation)
-      tail_member_counts_.erase(id);
-    co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
+    const bool is_activated = co_await CommitConfig(attempt, *config);
+    if (is_activated && config->generation != segment.config.generation) tail_members_.erase(id);
+    // The segment counts as unavailable while its members keep failing to copy a tail.
+    const auto members = tail_members_.find(id);
+    const bool is_blocked = attempt.facts.ChangesGeneration() && members != tail_members_.end() &&
+                            members->second.count > kUndelayedTailMemberCount;
+    co_return is_activated && !is_blocked ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
   RecordWatermark(attempt);
   // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
@@ -87,6 +91,25 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
     co_await context_.log.CommitSegmentChange(id, attempt.facts, &segment.config);
   }
   co_return attempt.lacks_witness ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed;
+}
+
+Task<bool> Sealer::CommitConfig(const SealAttempt& attempt, SegmentConfig config) {
+  if (config.generation == attempt.facts.generation ||
+      context_.state.feature_level >= kFeatureLevelV07) {
+    rules_.UpdateSpareSpace(attempt.id, attempt.facts, config);
+    Future<Epoch> committed = context_.log.CommitSegmentChange(attempt.id, attempt.facts, &config);
+    const Epoch epoch = co_await committed;
+    co_return epoch != 0;
+  }
+  // The config is that of PlanTailListing.
+  const StoreId store = config.replicas.back().store;
+  pb::Command command;
+  pb::Command::SegmentChange& change = *command.mutable_segment_changes()->add_changes();
+  *change.mutable_segment() = Encode(attempt.id);
+  change.set_returned_store(store);
+  const Status status = co_await context_.log.Commit(std::move(command));
+  const SegmentRecord* segment = context_.state.FindSegment(attempt.id);
+  co_return status.ok() && segment != nullptr && segment->config.FindReplica(store) != nullptr;
 }
 
 void Sealer::RecordWatermark(const SealAttempt& attempt) {
@@ -145,8 +168,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
   if (requirement && !CanContinue(facts, evidence, *requirement))
     co_await catch_up_stage_.ReplayAndMerge(attempt, *requirement);
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
-  if (requirement && context_.state.feature_level >= kFeatureLevelV07)
-    co_await catch_up_stage_.CopyTail(attempt, *requirement);
+  if (requirement) co_await catch_up_stage_.CopyTail(attempt, *requirement);
   // That config starts the wait for the lease again.
   if (auto config = AddTailMember(attempt, requirement)) co_return config;
 
@@ -158,13 +180,21 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
     std::optional<SegmentConfig> config = AddTailMember(attempt, requirement);
     if (config) co_return config;
     config = BuildConfig(attempt, requirement);
+    // P7 applies to the tail as to a new write.
+    const std::optional<ServerId> tail_server =
+        requirement && !facts.accepts_data_loss ? FindSoleTailServer(facts, evidence, *requirement)
+                                                : std::nullopt;
+    if (config && tail_server && ReachesOtherServer(facts, *tail_server)) {
+      MarkCovered("metadata.tail_waits");
+      co_await catch_up_stage_.SyncTail(attempt, *requirement);
+      co_return std::nullopt;
+    }
     if (!config && !(requirement && HasSourceReplica(evidence, *requirement))) {
       const bool has_salvaged = co_await catch_up_stage_.SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
-    if (!config || !MayFindSpareLater(*config)) {
+    if (!config || !(tail_server ? HasUnknownStore() : MayFindSpareLater(*config)))
       co_return config;
-    }
     co_await Sleep(context_.node.loop, kSparePollInterval);
   }
 }
@@ -185,7 +215,13 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasSourceReplica(evidence, *requirement)) {
-      std::erase_if(others, [&](StoreId store) { return facts.GetStore(store).is_straggler; });
+      const bool needs_tail_copy =
+          evidence.reports.size() < 2 && FindSoleTailServer(facts, evidence, *requirement);
+      std::erase_if(others, [&](StoreId store) {
+        const ReplicaEntry& entry = *facts.segment.config.FindReplica(store);
+        return facts.GetStore(store).is_straggler ||
+               (!entry.IsInWriteSet() && !entry.IsReturned() && !needs_tail_copy);
+      });
     }
     co_await seal_stage_.SealReplicas(attempt, std::move(others));
     // A registration since the proposal may have cleared a sealed_version.
@@ -211,17 +247,32 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
 
 std::optional<SegmentConfig> Sealer::AddTailMember(const SealAttempt& attempt,
                                                    const std::optional<Requirement>& requirement) {
-  const auto count = tail_member_counts_.find(attempt.id);
-  if (!requirement || context_.state.feature_level < kFeatureLevelV07 ||
-      (count != tail_member_counts_.end() && count->second == kMaxTailMemberCount)) {
+  const Time now = context_.GetTime();
+  const auto members = tail_members_.find(attempt.id);
+  if (!requirement ||
+      (members != tail_members_.end() && members->second.count >= kUndelayedTailMemberCount &&
+       now - members->second.last_addition_time < kTailMemberInterval)) {
     return std::nullopt;
   }
-  std::optional<SegmentConfig> config =
-      rules_.RunRule(PlanTailMember, attempt.id, attempt.facts, attempt.evidence, *requirement);
+  std::optional<SegmentConfig> config = rules_.RunRule(
+      context_.state.feature_level >= kFeatureLevelV07 ? PlanTailMember : PlanTailListing,
+      attempt.id, attempt.facts, attempt.evidence, *requirement);
   if (!config) return std::nullopt;
   MarkCovered("metadata.tail_member");
-  ++tail_member_counts_[attempt.id];
+  TailMembers& added = tail_members_[attempt.id];
+  added = {added.count + 1, now};
   return config;
+}
+
+bool Sealer::ReachesOtherServer(const SegmentFacts& facts, ServerId server) const {
+  const auto is_up = [&](const auto& entry) {
+    return entry.second.record.server() != server && parts_.monitor.IsUp(entry.first);
+  };
+  const auto is_relayed = [&](const auto& entry) {
+    return entry.second.server != server && entry.second.is_relayed;
+  };
+  return std::ranges::any_of(context_.state.stores, is_up) ||
+         std::ranges::any_of(facts.stores, is_relayed);
 }
 
 std::optional<SegmentConfig> Sealer::BuildConfig(
@@ -247,6 +298,10 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
 }
 
 bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
+  return config.has_owner && CountMemberServers(context_.state, config) < 2 && HasUnknownStore();
+}
+
+bool Sealer::HasUnknownStore() const {
   const auto may_be_up = [&](const auto& entry) {
     const StoreExclusions& exclusions = parts_.monitor.GetExclusions(entry.first);
     // The owner holds its writes if such a store answers it.
@@ -257,9 +312,7 @@ bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
     return !exclusions.is_known && (exclusions.earlier_outage_time == Duration::zero() ||
                                     context_.GetTime() - exclusions.change_time < kReturnTimeout);
   };
-  const auto& stores = context_.state.stores;
-  return config.has_owner && CountMemberServers(context_.state, config) < 2 &&
-         std::any_of(stores.begin(), stores.end(), may_be_up);
+  return std::ranges::any_of(context_.state.stores, may_be_up);
 }
 
 bool Sealer::MayOwnerReachMember(const SealAttempt& attempt, const SegmentConfig& bypass) {
