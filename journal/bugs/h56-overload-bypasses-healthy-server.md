@@ -8,4 +8,4 @@
 
 **Tried.** No fix yet.
 
-**Test.** The expected failure `OverloadBugTest.KnownBugLargeReadsMakeHealthyServersUnreachable`.
+**Test.** The expected failure `OverloadTest.KnownBugLargeReadsMakeHealthyServersUnreachable`.

@@ -80,6 +80,10 @@ bool MayFitWithOthers(const SpaceClaim& claim) {
   return IsLowerBound(*claim.store) || FitsWithOthers(claim);
 }
 
+bool HasOtherReservations(const SpaceClaim& claim) {
+  return claim.store->report.other_reserved_bytes != 0;
+}
+
 // Returns whether other gateways could have used up the space since it was reported.
 bool IsOutdated(const StoreCondition& store, Time now) {
   return store.writable_bytes < 16 * kMiB && now - store.time > 20ms;
@@ -255,8 +259,10 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     if (!missing_claims.empty() && attempt < kMaxGrantCount) {
       Segment* segment = nullptr;
       ForEachPart(request, [&](Part part) { segment = part.segment; });
-      const bool has_other_claims = std::ranges::any_of(
-          missing_claims, [](const SpaceClaim& claim) { return claim.store->claimed_bytes != 0; });
+      const bool has_other_claims =
+          std::ranges::any_of(missing_claims, [](const SpaceClaim& claim) {
+            return claim.store->claimed_bytes != 0 || HasOtherReservations(claim);
+          });
       const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
       if (has_space && requests_.size() > 1 && context_.GetLoop().GetTime() < contention_deadline)
         --attempt;
@@ -304,7 +310,13 @@ Task<Status> SpaceChecker::ClaimGrantedSpace(Request& request, SpaceClaims& miss
     } else if (is_fitting) {
       const bool is_reserved = co_await TryReserve(request, parts, claims);
       if (is_reserved) co_return absl::OkStatus();
-      if (is_overdue) break;
+      if (is_overdue) {
+        // The leader decides whether the write fits beside the reservations of other gateways.
+        if (std::ranges::any_of(claims, HasOtherReservations)) missing_claims = claims;
+        for (SpaceClaim& claim : missing_claims)
+          claim.byte_count += claim.store->report.other_reserved_bytes;
+        break;
+      }
       // Racing gateways may all have failed, and must not try again at the same time.
       backoff = std::clamp(2 * backoff, kPollInterval, kMaxBackoff);
       co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));

@@ -141,7 +141,8 @@ Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
   }
   const Time now = loop_.GetTime();
   const double queue_count =
-      GetFloorTransferSize(urgency, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
+      std::min(GetFloorTransferSize(urgency, Direction::kRead), kMaxTransferSize) /
+      std::max(1.0, load_.GetMeanBlockCount(now));
   // Transfers ahead of the floor postpone the deadline, so that none is forced into a brief queue.
   const double lead_seconds = std::max(0.0, ToSeconds(copy_deadline_ - now));
   copy_deadline_ =
@@ -151,7 +152,7 @@ Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
 double RepairBudget::GetFloorTransferSize(RepairUrgency urgency, Direction direction) {
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
   return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
-                   kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
+                   kMinQueueFraction * load_.GetMeanBlockCount(loop_.GetTime()),
                    IsRemirroring(urgency)
                        ? std::max(kMinRedundancyTransferSize, share_.GetTransferSize())
                        : 0});

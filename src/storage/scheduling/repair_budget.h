@@ -44,7 +44,7 @@ class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };
 
-  // On a device that is never idle, long copies amount to this fraction of the foreground requests.
+  // On a device that is never idle, long copies amount to this fraction of the foreground blocks.
   static constexpr double kMinRateFraction = 0.05;
 
   RepairBudget(EventLoop& loop, LoadMeter& load)

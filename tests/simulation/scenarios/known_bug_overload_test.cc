@@ -8,14 +8,14 @@
 namespace petal {
 namespace {
 
-class OverloadBugTest : public Scenario {
+class OverloadTest : public Scenario {
  protected:
   static constexpr uint64_t kLoadDiskSize = 8 * kMiB;
 
-  explicit OverloadBugTest(const ClusterConfig& config = {.storage_count = 4,
-                                                          .gateway_count = 4,
-                                                          .drive_size = 128 * kMiB,
-                                                          .drive_rate_limit = {0, 10 * kMiB}})
+  explicit OverloadTest(const ClusterConfig& config = {.storage_count = 4,
+                                                       .gateway_count = 4,
+                                                       .drive_size = 128 * kMiB,
+                                                       .drive_rate_limit = {0, 10 * kMiB}})
       : Scenario(config) {}
 
   static std::string GetDiskName(size_t index) { return fmt::format("disk-{}", index); }
@@ -61,7 +61,7 @@ class OverloadBugTest : public Scenario {
   uint64_t read_bytes_ = 0;
 };
 
-TEST_F(OverloadBugTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
+TEST_F(OverloadTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
   ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/2, /*depth=*/16));
   simulation_.RunFor(15s);
   const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
@@ -72,7 +72,7 @@ TEST_F(OverloadBugTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bypass_count, 0), "bypass_count");
 }
 
-TEST_F(OverloadBugTest, KnownBugRepairStarvesBesideLargeReads) {
+TEST_F(OverloadTest, RepairKeepsItsShareBesideLargeReads) {
   ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/8, /*depth=*/4));
   GetStorage(1).Kill();
   simulation_.RunFor(2s);
@@ -84,19 +84,19 @@ TEST_F(OverloadBugTest, KnownBugRepairStarvesBesideLargeReads) {
   ASSERT_GT(status.degraded_segment_count(), 0);
   // A copied byte is read and written.
   const uint64_t repair_bytes = 2 * (status.repair_bytes_total() - old_repair_bytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(repair_bytes, read_bytes_ / 40), "repair_bytes");
+  EXPECT_GE(repair_bytes, read_bytes_ / 40);
 }
 
-class ManyGatewaysBugTest : public OverloadBugTest {
+class CompetingGatewaysTest : public OverloadTest {
  protected:
-  ManyGatewaysBugTest()
-      : OverloadBugTest({.storage_count = 6,
-                         .gateway_count = 16,
-                         .drive_size = 128 * kMiB,
-                         .drive_rate_limit = {0, 10 * kMiB}}) {}
+  CompetingGatewaysTest()
+      : OverloadTest({.storage_count = 6,
+                      .gateway_count = 16,
+                      .drive_size = 128 * kMiB,
+                      .drive_rate_limit = {0, 10 * kMiB}}) {}
 };
 
-TEST_F(ManyGatewaysBugTest, KnownBugWritesGetNoSpaceBelowTheUsableCapacity) {
+TEST_F(CompetingGatewaysTest, WritesGetSpaceBelowTheUsableCapacity) {
   constexpr size_t kDiskCount = 16;
   const uint64_t size = GetClusterStatus().usable_bytes() * 8 / 10 / kDiskCount / kMiB * kMiB;
   for (size_t index = 0; index < kDiskCount; ++index) ASSERT_OK(CreateDisk(index, size, 0));
@@ -113,15 +113,15 @@ TEST_F(ManyGatewaysBugTest, KnownBugWritesGetNoSpaceBelowTheUsableCapacity) {
     }
   }
   ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 10min));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+  ASSERT_OK(write_status);
 }
 
-class SlowOfflineReplicaBugTest : public Scenario {
+class SlowOfflineReplicaTest : public Scenario {
  protected:
-  SlowOfflineReplicaBugTest() : Scenario({.cluster = {.default_copy_count = 3}}, 8) {}
+  SlowOfflineReplicaTest() : Scenario({.cluster = {.default_copy_count = 3}}, 8) {}
 };
 
-TEST_F(SlowOfflineReplicaBugTest, KnownBugChangeOfOwnerWaitsForItsDevice) {
+TEST_F(SlowOfflineReplicaTest, ChangeOfOwnerDoesNotWaitForItsDevice) {
   // The flapping server rejoins only after 16 s.
   for (int count = 0; count < 7; ++count) {
     GetStorage(0).Kill();
@@ -135,7 +135,7 @@ TEST_F(SlowOfflineReplicaBugTest, KnownBugChangeOfOwnerWaitsForItsDevice) {
   const Duration start_time = simulation_.GetElapsedTime();
   ASSERT_OK(WriteDisk(1));
   const double write_seconds = ToSeconds(simulation_.GetElapsedTime() - start_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_seconds, 0.5), "write_seconds");
+  EXPECT_LT(write_seconds, 0.5);
 }
 
 }  // namespace
