@@ -78,7 +78,7 @@ TEST_F(DegradedPathTest, SlowServerReturnsOnlyWithItsBandwidth) {
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
 }
 
-TEST_F(DegradedPathTest, KnownBugSlowServerReturnsAfterItWasDeclaredDown) {
+TEST_F(DegradedPathTest, SlowServerStaysBypassedAfterItWasDeclaredDown) {
   network_.GetOptions().window_size = 16 * kKiB;
   SetLatencyToServer(300ms);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
@@ -86,7 +86,7 @@ TEST_F(DegradedPathTest, KnownBugSlowServerReturnsAfterItWasDeclaredDown) {
   ASSERT_TRUE(HasReached("metadata.silent_failure"));
   SetLatencyToServer(5ms);
   simulation_.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetState(*left_), "offline"), "current");
+  EXPECT_EQ(GetState(*left_), "offline");
 }
 
 }  // namespace

@@ -123,7 +123,10 @@ Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> 
   for (int timely_count = 0; timely_count < kConclusiveCount && !stores.empty();) {
     co_await Sleep(context_.node.loop, kRecoveryTestInterval);
     const int test_count = target.store == 0 ? PeerComparison::kPingSeriesLength : 1;
-    bool is_timely = co_await PassesTests(target, test_count);
+    bool is_timely = target.store != 0 || !monitor_.IsDown(stores.front());
+    // A server that went down was no false alarm.
+    if (!is_timely && std::exchange(has_token, false)) budget_.ReturnToken(GetBudgetRate());
+    if (is_timely) is_timely = co_await PassesTests(target, test_count);
     if (is_timely && target.store == 0) {
       // Without load, a link with little bandwidth answers short pings in time.
       TestTarget transfer = target;
