@@ -52,7 +52,7 @@ Repair rests on three rules. Each bug broke one of them.
 
 | lead | result |
 |---|---|
-| A successor with a stale `flatten_block` fills after the unlink, and undoes a trim. | By reading, possible if the leader's reply overtakes its view, and a trim that the unlink interrupts precedes the fill. A fill now ends if the link is gone when it is prepared. Not reproduced, so no test shows it. |
+| A successor with a stale `flatten_block` fills after the unlink, and undoes a trim. | By reading, possible if the leader's reply overtakes its view, and a trim that the unlink interrupts precedes the fill. A fill now ends if the link is gone when it is prepared. `FlattenTest.FillBehindATrimIsDroppedAfterTheUnlink` forces that order. |
 | An early stripe of a `NO_HOLE` request overlaps the cut's zeroing in flight. | It does. Both store zeros in one layer, so a replay of either order gives the same content, and a later request waits for both. |
 | W66 on the target of a move, or in a merge from a spare that has begun to copy. | Reproduced for the merge. A move copies by the same code as the spare of W66. |
 | W34 and W35 with lost leaves. | A lost record fails the preparation of a fill. A merge counts an unproven block as abandoned in all layers, so the fill waits for it. |

@@ -21,12 +21,15 @@ Two steps assumed that a hole of the parent stays one.
 Both need feature level 4: the first changes the result of a command, and for the second, a replica of 0.6.0 would store other records than its peer.
 The server that prepares a fill marks it, so that all replicas decide alike.
 
+Below that level, an upgraded gateway fails the flatten of a clone if an ancestor has ever been recovered. The damage needs the unlink, so its fills until then are
+harmless. The rise to level 4 resets the position of every flatten. A gateway of 0.6.0 keeps the defect.
+
 Reading a tombstone as zeros was rejected. It is dropped with the snapshot below it, so a deletion would change the clone.
 
 ## Cost
 
-A flatten reads the records of such blocks, and after a recovery reads the parent again. It writes nothing twice.
+A flatten reads the records of such blocks, and after a recovery reads the parent again. It writes nothing twice. During an upgrade, a descendant of a recovered disk cannot be flattened.
 
 ## Tests
 
-`FlattenAfterRecoveryTest.FlattenCopiesTheHolesThatItHadPassed` and `FlattenKeepsWhatATombstoneShows`.
+`FlattenAfterRecoveryTest.FlattenCopiesTheHolesThatItHadPassed` and `FlattenKeepsWhatATombstoneShows`, and `ParentRecoveryDuringUpgradeTest`.

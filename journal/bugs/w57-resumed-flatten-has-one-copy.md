@@ -17,12 +17,10 @@ the spare got nothing. Beside that, the spare counted as covering, which is W58.
 A flatten skips a block only while two replicas are current (`MaySkipFill`). Otherwise the server describes all blocks, and the gateway writes
 them back, also if none needs the parent's data. A gateway that gets a shorter answer, as from a server of 0.6.0, waits and asks again.
 
-A fill that a write has overtaken is prepared again, because its answer may show that write on one replica.
-
 ## Cost
 
 In a segment with one current replica, a flatten rewrites the clone's own blocks in the stripes in which the parent has data.
 
 ## Test
 
-`CloneRecordTest.ResumedFlattenRepeatsTheFillsThatOnlyTheSurvivorHas`.
+`CloneRecordTest.ResumedFlattenRepeatsTheFillsThatOnlyTheSurvivorHas` and `FillTest`.

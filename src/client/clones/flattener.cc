@@ -31,6 +31,7 @@ void Flattener::Update(const pb::DiskView& view, Generation generation) {
   if (generation == 0) return;
   id_ = view.id();
   next_block_ = view.flatten_block();
+  start_feature_level_ = reader_.GetFeatureLevel();
   if (next_block_ != 0) MarkCovered("client.flatten_resumed");
   tasks_.Spawn(Run(view.parent().block_count()));
 }
@@ -185,6 +186,14 @@ Task<> Flattener::CallLeader(pb::OwnerRequest::Action action, Status error) {
   message.set_disk(id_);
   message.set_generation(generation_);
   message.set_flatten_block(next_block_);
+  // Below this level, a recovery keeps the position, and a fill keeps the tombstones that show the
+  // recovered data. The unlink would turn both into zeros.
+  if (start_feature_level_ < kFeatureLevelV07 && reader_.HasRecoveredAncestor()) {
+    message.set_action(pb::OwnerRequest::ADVANCE_FLATTEN);
+    message.clear_flatten_block();
+    error = absl::FailedPreconditionError(
+        "an ancestor has had a `disk recover`, so every node must first be upgraded to 0.7.0");
+  }
   if (!error.ok()) *message.mutable_flatten_error() = Encode(error);
   while (true) {
     if (const auto channel = leader_.GetChannel()) {

@@ -49,6 +49,8 @@ class Flattener {
   // 0 while it is stopped.
   Generation generation_ = 0;
   uint64_t next_block_ = 0;
+  // The cluster's level when next_block_ was taken from a view.
+  FeatureLevel start_feature_level_ = 0;
   TaskScope report_task_;
   TaskScope tasks_;
 };

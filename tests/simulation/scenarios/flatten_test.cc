@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/backup_command.h"
 #include "simulation/scenarios/clone_scenario.h"
+#include "simulation/scenarios/frame_editor.h"
 
 namespace petal {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 class FlattenAfterRecoveryTest : public CloneTest {
  protected:
   using Content = std::vector<uint8_t>;
+  using CloneTest::CloneTest;
 
   Status PrepareImage() override {
     PETAL_RETURN_IF_ERROR(TakeOffline(*right_));
@@ -27,6 +29,17 @@ class FlattenAfterRecoveryTest : public CloneTest {
     ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' includes_clones: true"));
   }
 
+  // Leaves a cancelled flatten whose position is beyond the first stripe.
+  void FlattenFirstStripes() {
+    CorruptBlock(*left_, /*write=*/1, 4 * kStripeSize);
+    ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone'"));
+    simulation_.RunFor(2s);
+    ASSERT_OK(Detach("clone"));
+    ASSERT_GT(ShowDisk().flatten().done_bytes(), kStripeSize);
+    ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone' action: CANCEL"));
+    ASSERT_OK(Attach("clone"));
+  }
+
   // The History does not know the parent's content after the recovery.
   Content ReadFirstStripe(const std::string& name) {
     const auto disks = GetGateway(1).ListDisks();
@@ -41,13 +54,7 @@ class FlattenAfterRecoveryTest : public CloneTest {
 };
 
 TEST_F(FlattenAfterRecoveryTest, FlattenCopiesTheHolesThatItHadPassed) {
-  CorruptBlock(*left_, /*write=*/1, 4 * kStripeSize);
-  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone'"));
-  simulation_.RunFor(2s);
-  ASSERT_OK(Detach("clone"));
-  ASSERT_GT(ShowDisk().flatten().done_bytes(), kStripeSize);
-  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'clone' action: CANCEL"));
-  ASSERT_OK(Attach("clone"));
+  ASSERT_NO_FATAL_FAILURE(FlattenFirstStripes());
   ASSERT_NO_FATAL_FAILURE(RecoverParent());
   ASSERT_OK(Attach("clone"));
   const Content expected = ReadFirstStripe("clone");
@@ -94,6 +101,23 @@ TEST_F(FlattenAfterRecoveryTest, IncrementHasWhatATombstoneShows) {
   EXPECT_TRUE(ReadFirstStripe("restored") == expected);
 }
 
+class ParentRecoveryDuringUpgradeTest : public FlattenAfterRecoveryTest {
+ protected:
+  ParentRecoveryDuringUpgradeTest()
+      : FlattenAfterRecoveryTest(
+            {.storage_count = 6, .cluster = {.max_feature_level = kFeatureLevelV06}}) {}
+};
+
+TEST_F(ParentRecoveryDuringUpgradeTest, FlattenIsRefusedUntilTheUpgradeAndThenStartsAgain) {
+  ASSERT_NO_FATAL_FAILURE(FlattenFirstStripes());
+  ASSERT_NO_FATAL_FAILURE(RecoverParent());
+  ASSERT_OK(Attach("clone"));
+  const Content expected = ReadFirstStripe("clone");
+  ASSERT_NE(expected, Content(kStripeSize));
+  EXPECT_EQ(Flatten().code(), StatusCode::kFailedPrecondition);
+  ASSERT_TRUE(ReadFirstStripe("clone") == expected);
+}
+
 class FlattenDuringUpgradeTest : public CloneTest {
  protected:
   FlattenDuringUpgradeTest()
@@ -114,26 +138,72 @@ TEST_F(FlattenDuringUpgradeTest, SpareGetsNoFill) {
   ASSERT_OK(ReadWithoutEachServer());
 }
 
-class FlattenTest : public CloneTest {};
+class FlattenTest : public CloneTest {
+ protected:
+  // Starts the flatten of "large", which both gateways share.
+  void StartFlattenOfSharedClone() {
+    constexpr uint64_t kSize = 64 * kMiB;
+    ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+    for (uint64_t offset = kDiskSize; offset < kSize; offset += kStripeSize)
+      ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+    ASSERT_OK(CreateClone("disk@large", "large"));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0' shared: true"));
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      for (const GatewayNode& gateway : cluster_.GetGatewayNodes())
+        network_.SetLinkLatency(gateway.GetName(), node.GetName(), 3ms);
+    }
+    StartFlatten("large");
+  }
+};
 
 TEST_F(FlattenTest, SharedDiskKeepsThePositionOfEachOwner) {
-  constexpr uint64_t kSize = 64 * kMiB;
-  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
-  for (uint64_t offset = kDiskSize; offset < kSize; offset += kStripeSize)
-    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
-  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
-  ASSERT_OK(CreateClone("disk@large", "large"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0' shared: true"));
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    for (const GatewayNode& gateway : cluster_.GetGatewayNodes())
-      network_.SetLinkLatency(gateway.GetName(), node.GetName(), 3ms);
-  }
-  StartFlatten("large");
+  ASSERT_NO_FATAL_FAILURE(StartFlattenOfSharedClone());
   for (size_t round = 0; round < 100 && command_.GetTaskCount() != 0; ++round) {
     ASSERT_OK(cluster_.RunRequest(GetGateway(round % 2), "large", kReadFirstBlock));
     simulation_.RunFor(50ms);
   }
   ASSERT_OK(flatten_result_);
+}
+
+// A successor of the gateway has such a fill if its view predates the end of the flatten.
+TEST_F(FlattenTest, FillBehindATrimIsDroppedAfterTheUnlink) {
+  // The clone then needs no data of its parent.
+  ASSERT_OK(Send({RequestKind::kWrite, 0, kDiskSize}));
+  network_.GetOptions().window_size = 2 * kDiskSize;
+  for (const StorageNode* node : {left_, right_})
+    network_.SetLinkLatency(node->GetName(), "gateway-1", 5ms);
+  GetCoverageCounts().clear();
+  StartFlatten();
+  // The first two reads list the extents of the segments.
+  ASSERT_TRUE(
+      simulation_.RunUntil([] { return GetCoverageCounts()["client.parent_read"] > 2; }, 1s));
+  simulation_.RunFor(4ms);
+  // The trim waits for the parent's extents, and the first fill for the trim.
+  for (StorageNode* node : {left_, right_}) node->Pause();
+  GetGateway(1).SubmitRequest("clone", {RequestKind::kWriteZeroes, 0, kStripeSize});
+  const Generation generation = homes_[0]->GetStores().front()->GetProgress({2, 0}).last.generation;
+  EditFrames(network_, FrameType::kRequest, [=](const std::string& host, std::string& frame) {
+    pb::Request request;
+    if (host != "gateway-1" || !ParseMessage(GetFrameBody(frame), request) ||
+        !request.has_gateway_heartbeat()) {
+      return;
+    }
+    request.Clear();
+    pb::OwnerRequest& step = *request.mutable_owner_request();
+    step.set_disk(2);
+    step.set_generation(generation);
+    step.set_flatten_block(kDiskSize / kBlockSize);
+    for (const auto action : {pb::OwnerRequest::ADVANCE_FLATTEN, pb::OwnerRequest::UNLINK_PARENT}) {
+      step.set_action(action);
+      const FrameHeader header{static_cast<uint32_t>(request.ByteSizeLong()), FrameType::kRequest};
+      frame += AsStringView(GetStructBytes(header));
+      request.AppendToString(&frame);
+    }
+  });
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(ReadExports());
+  EXPECT_TRUE(HasReached("client.fill_after_unlink"));
 }
 
 TEST_F(FlattenTest, FillThatWaitsForADamagedBlockReleasesItsStripe) {

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
@@ -86,7 +87,9 @@ Status RunFlatten(Run& run) {
                                SimulatedCluster::kHealthTimeout)) {
     return absl::DeadlineExceededError("the flatten did not finish after healing");
   }
-  if (!LacksSpace(run, *result)) PETAL_RETURN_IF_ERROR(*result);
+  const bool awaits_upgrade = run.config.cluster.cluster.max_feature_level < kFeatureLevelV07 &&
+                              absl::StrContains(result->message(), "has had a `disk recover`");
+  if (!awaits_upgrade && !LacksSpace(run, *result)) PETAL_RETURN_IF_ERROR(*result);
   PETAL_RETURN_IF_ERROR(ListAttachedDisks(run).status());
   return run.CompareCopies();
 }

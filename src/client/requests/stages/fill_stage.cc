@@ -54,8 +54,7 @@ Status FillStage::CompletePreparation(const Request& request, const Status& stat
     return absl::AbortedError("the parent was unlinked");
   }
   Fill& fill = *request.fill;
-  // After an overtaking write, `reply` may show what only one replica has.
-  if (absl::IsCancelled(status) || request.ownership_period != fill.ownership_period) {
+  if (absl::IsCancelled(status)) {
     MarkCovered("client.fill_postponed");
     return absl::UnavailableError("no replica has prepared the fill in time");
   }
