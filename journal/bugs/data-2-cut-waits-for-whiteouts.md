@@ -22,4 +22,5 @@ One query of the parent for each 64 MiB of a segment. Over the parent's data, th
 
 ## Test
 
-`CloneRecordTest.SnapshotDuringAllocatedZeroingHasNoWhiteoutsInLongHoles`.
+`CloneRecordTest.SnapshotDuringAllocatedZeroingHasNoWhiteoutsInLongHoles`. The remaining wait is the expected failure `SlowCloneTest.KnownBugSnapshotWaitsForTheWhiteoutsOfAZeroing`.
+Ending it needs a record that hides a range of the parent, which is a new device format.

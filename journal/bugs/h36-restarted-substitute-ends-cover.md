@@ -13,4 +13,4 @@ return, but the segment waits, although the running servers hold every write.
 
 **What remains.** The fix does not apply [after a seal](takeover-1-sealed-substitute-rejoins.md) during the copy.
 
-**Test.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute`.
+**Test.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute`. The remaining wait is the expected failure `OnlySubstituteTest.KnownBugHomesCannotMergeASubstituteThatRejoined`.

@@ -13,4 +13,5 @@ damaged on the other replica loses the block, although both storage servers are 
 write or lease renewal, and does not order overwrites, so its writes to nearly full devices can wait, at worst until that gateway is upgraded or space is freed.
 It takes `kNeedsWatermarkFlag` for a block limit, which throttles the segment until the next reply. A storage server that still runs 0.5.0 keeps the defect.
 
-**Test.** `AbandonedOverwriteDuringUpgradeTest.BlockIsRestored`, which was an expected failure.
+**Test.** `AbandonedOverwriteDuringUpgradeTest.BlockIsRestored`, which was an expected failure. The wait is the expected failure
+`FullDeviceOverwriteTest.KnownBugOverwritesOfOlderGatewaysWaitForEachOther`. Two servers each hold the replaced data of a write that the other cannot take, and neither may free it.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "protocol/io_messages.h"
+#include "simulation/scenarios/frame_editor.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -204,6 +206,23 @@ TEST_F(FullDeviceOverwriteTest, ConcurrentOverwritesDoNotWaitForEachOther) {
   }
   EXPECT_TRUE(HasReached("blockstore.waiting_for_kept_blocks"));
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(FullDeviceOverwriteTest, KnownBugOverwritesOfOlderGatewaysWaitForEachOther) {
+  ASSERT_NO_FATAL_FAILURE(CreateOtherDisk());
+  ASSERT_NO_FATAL_FAILURE(FillStores(100));
+  network_.SetLinkLatency("gateway-0", left_->GetName(), 2ms);
+  network_.SetLinkLatency("gateway-1", right_->GetName(), 2ms);
+  // A gateway of 0.5.0 never sets kOutOfOrderFlag.
+  EditFrames(network_, FrameType::kIoRequest, [](const std::string&, std::string& frame) {
+    auto request = LoadStruct<IoRequest>(GetFrameBody(frame));
+    request.flags &= ~IoRequest::kOutOfOrderFlag;
+    frame.replace(sizeof(FrameHeader), sizeof(request), AsStringView(GetStructBytes(request)));
+  });
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("other", kOverwrite));
+  const Status status = RunRequest(kOverwrite, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  EXPECT_TRUE(HasReached("blockstore.waiting_for_kept_blocks"));
 }
 
 TEST_F(FullDeviceOverwriteTest, KnownBugOverwriteWaitsForADeadGateway) {

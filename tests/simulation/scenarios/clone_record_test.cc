@@ -1,6 +1,10 @@
 // Whiteouts and fills on each path that cuts, replays, syncs or merges a clone's records.
 
+#include <gtest/gtest-spi.h>
+
+#include "protocol/io_messages.h"
 #include "simulation/scenarios/clone_scenario.h"
+#include "simulation/scenarios/frame_editor.h"
 
 namespace petal {
 namespace {
@@ -110,6 +114,65 @@ TEST_F(CloneRecordTest, SnapshotDuringAllocatedZeroingHasNoWhiteoutsInLongHoles)
   ASSERT_OK(CreateAttachedSnapshot("during", "large"));
   EXPECT_EQ(GetCoverageCounts()["client.whiteout_of_repeated_zeros"], 2);
   ASSERT_OK(ReadExports());
+}
+
+// The parameter is whether the parent fails the queries for its extents.
+class ShortParentHoleTest : public CloneRecordTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ShortParentHoleTest, SnapshotDuringAllocatedZeroingHidesTheParent) {
+  constexpr uint64_t kSize = 24 * kMiB;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  for (const uint64_t offset : {kSize - 3 * kBlockSize, kSize - kBlockSize})
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+  ASSERT_OK(CreateClone("disk@large", "large"));
+  SetDriveLatency(10ms);
+  EditFrames(network_, FrameType::kIoReply, [](const std::string&, std::string& frame) {
+    auto reply = LoadStruct<IoReply>(GetFrameBody(frame));
+    if (!GetParam() || reply.tag.operation != IoOperation::kListExtents ||
+        reply.tag.segment.disk != 1) {
+      return;
+    }
+    reply.result = IoResult::kDataLoss;
+    frame.replace(sizeof(FrameHeader), sizeof(reply), AsStringView(GetStructBytes(reply)));
+  });
+  GetGateway(1).SubmitRequest("large", {RequestKind::kWriteAllocatedZeroes, 0, kSize});
+  ASSERT_OK(CreateAttachedSnapshot("during", "large"));
+  network_.GetOptions().filter_output = nullptr;
+  EXPECT_TRUE(HasReached("client.cut_during_repeated_zeros"));
+  // With the extents, one whiteout covers the two blocks and the hole between them.
+  const uint64_t whiteout_count = GetCoverageCounts()["client.whiteout_of_repeated_zeros"];
+  EXPECT_EQ(std::min<uint64_t>(whiteout_count, 2), GetParam() ? 2 : 1);
+  ASSERT_OK(ReadExports());
+}
+
+INSTANTIATE_TEST_SUITE_P(QueryFails, ShortParentHoleTest, testing::Bool());
+
+class SlowCloneTest : public CloneTest {
+ protected:
+  SlowCloneTest()
+      : CloneTest(
+            {.storage_count = 6, .drive_size = 4 * kGiB, .drive_rate_limit = {0, 20 * kMiB}}) {}
+};
+
+TEST_F(SlowCloneTest, KnownBugSnapshotWaitsForTheWhiteoutsOfAZeroing) {
+  constexpr uint64_t kSize = 2 * kGiB;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  // The parent has no hole of a whole stripe.
+  for (uint64_t offset = 0; offset < kSize; offset += kStripeSize)
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+  ASSERT_OK(CreateClone("disk@large", "large"));
+  // The History would keep a record for each block.
+  const auto disks = GetGateway(1).ListDisks();
+  (*std::ranges::find(disks, "large", &Disk::GetName))
+      ->WriteAllocatedZeroes(0, kSize, [](const Status&) {});
+  simulation_.RunFor(200ms);
+  const Duration start_time = simulation_.GetElapsedTime();
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'large' snapshot: 'during'"));
+  const double snapshot_seconds = ToSeconds(simulation_.GetElapsedTime() - start_time);
+  // Beside an empty parent, it takes 0.2 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(snapshot_seconds, 0.4), "snapshot_seconds");
 }
 
 TEST_F(CloneRecordTest, FillKeepsTheTrimsOfASpare) {

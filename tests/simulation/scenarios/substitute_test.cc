@@ -1,5 +1,7 @@
 // What a three-copy segment copies and merges after its second failure.
 
+#include <gtest/gtest-spi.h>
+
 #include <vector>
 
 #include "simulation/scenarios/mirror_scenario.h"
@@ -30,6 +32,25 @@ class SubstituteTest : public MirrorScenario {
   }
   Status WriteBlock(uint64_t block) {
     return RunRequest({RequestKind::kWrite, block * kBlockSize});
+  }
+
+  // The substitute restarts during its copy. Then `third_` fails, and the other homes return.
+  void FailSurvivorAfterARestartOfTheSubstitute() {
+    for (const StorageNode& node : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(node.GetName(), third_->GetName(), 100ms);
+    ASSERT_OK(TakeOffline(*left_));
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteBlock(0));
+    StorageNode& substitute = *FindReplica("syncing");
+    ASSERT_OK(TakeOffline(substitute));
+    ASSERT_OK(WriteBlock(1));
+    substitute.Start();
+    simulation_.RunFor(2s);
+    ASSERT_OK(WriteBlock(2));
+    ASSERT_EQ(CountReplicas("current"), 1);
+    third_->Kill();
+    left_->Start();
+    right_->Start();
   }
 
   StorageNode* third_ = nullptr;
@@ -72,21 +93,20 @@ TEST_F(SyncSourceTest, ReturningHomeCopiesFromAReplicaWithTheChangeLog) {
 }
 
 TEST_F(SubstituteTest, HomesMergeTheWritesOfARestartedSubstitute) {
-  for (const StorageNode& node : cluster_.GetStorageNodes())
-    network_.SetLinkLatency(node.GetName(), third_->GetName(), 100ms);
-  ASSERT_OK(TakeOffline(*left_));
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteBlock(0));
-  StorageNode& substitute = *FindReplica("syncing");
-  ASSERT_OK(TakeOffline(substitute));
-  ASSERT_OK(WriteBlock(1));
-  substitute.Start();
-  simulation_.RunFor(2s);
-  ASSERT_OK(WriteBlock(2));
-  ASSERT_EQ(CountReplicas("current"), 1);
-  third_->Kill();
-  left_->Start();
-  right_->Start();
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute());
+  ASSERT_OK(ReadDisk());
+}
+
+class OnlySubstituteTest : public SubstituteTest {
+ protected:
+  OnlySubstituteTest() : SubstituteTest(/*storage_count=*/4) {}
+};
+
+TEST_F(OnlySubstituteTest, KnownBugHomesCannotMergeASubstituteThatRejoined) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute());
+  const Status status = RunRequest(kReadFirstBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  third_->Start();
   ASSERT_OK(ReadDisk());
 }
 
