@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
+#include <iostream>
 #include <vector>
 
 #include "base/units.h"
@@ -26,54 +28,73 @@ class HostMemoryTest : public TemporaryDirectoryTest {
 
   static uint8_t& GetLastByte(const HostMemory& memory) { return memory.GetBytes()[kMiB - 1]; }
 
-  void SetUp() override { GetLastByte(OpenMemory("node.toml")) = 7; }
+  // Runs `test` in a child process whose only segment is that of "node.toml". Otherwise concurrent
+  // processes could remove the test's segments as surplus, or the test theirs.
+  void RunInIpcNamespace(const std::function<void()>& test) {
+    const auto run_child = [&] {
+      if (unshare(CLONE_NEWUSER | CLONE_NEWIPC) != 0) {
+        std::perror("unshare");
+        _exit(EXIT_FAILURE);
+      }
+      GetLastByte(OpenMemory("node.toml")) = 7;
+      test();
+      // GoogleTest prints no failure in a child.
+      const auto& result = *testing::UnitTest::GetInstance()->current_test_info()->result();
+      for (int index = 0; index < result.total_part_count(); ++index)
+        std::cerr << result.GetTestPartResult(index);
+      _exit(HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
+    };
+    EXPECT_EXIT(run_child(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+  }
 };
 
 TEST_F(HostMemoryTest, ContentOutlivesItsUser) {
-  EXPECT_EQ(GetLastByte(OpenMemory("copy.toml")), 0);
-  EXPECT_EQ(GetLastByte(OpenMemory("./node.toml")), 7);
+  RunInIpcNamespace([this] {
+    EXPECT_EQ(GetLastByte(OpenMemory("copy.toml")), 0);
+    EXPECT_EQ(GetLastByte(OpenMemory("./node.toml")), 7);
+  });
 }
 
 TEST_F(HostMemoryTest, ContentOfAnotherLayoutOrSizeIsNotUsed) {
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 2")), 0);
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 0);
+  RunInIpcNamespace([this] {
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 2")), 0);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 0);
+  });
 }
 
 TEST_F(HostMemoryTest, ContentSurvivesAProcessThatCannotExit) {
-  const HostMemory hung = OpenMemory("node.toml");
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  RunInIpcNamespace([this] {
+    const HostMemory hung = OpenMemory("node.toml");
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
 }
 
 TEST_F(HostMemoryTest, SegmentWithTheSameKeyIsKept) {
-  GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)) = 8;
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 8);
+  RunInIpcNamespace([this] {
+    GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)) = 8;
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 8);
+  });
 }
 
 TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
-  // The child has its own IPC namespace: if other processes leave surplus segments, a segment
-  // without a configuration file is the first to be removed.
-  const auto restore_configuration = [this] {
-    if (unshare(CLONE_NEWUSER | CLONE_NEWIPC) != 0) {
-      std::perror("unshare");
-      _exit(EXIT_FAILURE);
-    }
-    GetLastByte(OpenMemory("node.toml")) = 7;
+  RunInIpcNamespace([this] {
     std::filesystem::remove(GetDirectory() / "node.toml");
     OpenMemory("other.toml");
-    _exit(GetLastByte(OpenMemory("node.toml")));
-  };
-  EXPECT_EXIT(restore_configuration(), testing::ExitedWithCode(7), "");
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
 }
 
 TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
-  constexpr int kSegmentCount = 520;
-  std::vector<int> ids(kSegmentCount);
-  for (int index = 0; index < kSegmentCount; ++index)
-    ids[index] = HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId();
-  const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
-  EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  RunInIpcNamespace([this] {
+    constexpr int kSegmentCount = 520;
+    std::vector<int> ids(kSegmentCount);
+    for (int index = 0; index < kSegmentCount; ++index)
+      ids[index] = HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId();
+    const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
+    EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
 }
 
 }  // namespace
