@@ -253,6 +253,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     CommitRecord();
   }
 
+  void SetDamageHandler(DamageHandler handler) override {
+    reader_.SetDamageHandler(std::move(handler));
+  }
   void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
     activity_.RecordRequest();
     reader_.Read(segment, pager_, layer, blocks, std::move(on_done));

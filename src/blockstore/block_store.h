@@ -78,6 +78,7 @@ class BlockStore {
   using ReadCallback = absl::AnyInvocable<void(const Status&, ByteSpan data)>;
   using RecordsCallback = absl::AnyInvocable<void(StatusOr<RecordSet>)>;
   using IndexCallback = absl::AnyInvocable<void(StatusOr<IndexPin>)>;
+  using DamageHandler = absl::AnyInvocable<void(uint32_t location, uint32_t checksum)>;
 
   // The most blocks in one Write or Read, and the most kData records in one Install.
   static constexpr uint64_t kMaxTransferBlocks = 1024;
@@ -223,6 +224,10 @@ class BlockStore {
   virtual void DeleteReplica(SegmentId segment) = 0;
 
   // Reads.
+
+  // `handler` runs for each data block that any read finds unreadable or different from its
+  // `checksum`, except in kReservedDiskId. It must not call the store.
+  virtual void SetDamageHandler(DamageHandler handler) = 0;
 
   // Reads each block's record with the highest layer at or below `layer`; zeros if there is none.
   // Fails with DataLoss on a checksum mismatch, a device read error, or a kDamaged or kLost record.

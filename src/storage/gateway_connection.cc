@@ -425,7 +425,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   if (operation.tag.operation == IoOperation::kRead) {
     store.GetLoadMeter().RecordReadLatency(now - operation.ticket.start_time);
   }
-  if (result == IoResult::kDataLoss) ++statistics.checksum_error_count;
+  if (result == IoResult::kDataLoss) ++statistics.data_loss_count;
   const uint32_t block_limit =
       std::min(store.GetScheduler().EndRequest(operation.ticket) * FairScheduler::kUnitBlocks,
                IoReply::kHeavySegmentBlocks);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -20,7 +21,10 @@ LocalStore::LocalStore(StorageContext& context, StorageDevice device)
           context, device_, load_, properties_, statistics_,
           [this] { return CountOnlyCopies() != 0; }, [this] { scheduler_.FlushQueues(); }),
       scheduler_(context.node.loop, load_, *this),
-      repair_budget_(context.node.loop, load_) {}
+      repair_budget_(context.node.loop, load_) {
+  GetBlocks().SetDamageHandler(
+      std::bind_front(&IntegrityReporter::RecordDamagedBlock, &integrity_reporter_));
+}
 
 LocalStore::~LocalStore() = default;
 

@@ -65,7 +65,6 @@ Task<> Scrubber::VerifySampleBlock() {
   const StatusOr<RecordSet> result = co_await read;
   Replica* replica = FindMember(*segment);
   if (!result.ok() || replica == nullptr) co_return;
-  store_.GetStatistics().checksum_error_count += result->checksum_error_count;
   replica->RecordDamage(ListDamagedRecords(*result));
 }
 
@@ -280,9 +279,6 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
            loop_.GetTime() < deadline);
   if (!damaged.empty()) MarkCovered("scrub.damaged");
   step.damaged_block_count = damaged.size();
-  // A lost leaf counts once, as damaged metadata.
-  store_.GetStatistics().checksum_error_count +=
-      std::ranges::count(damaged, RecordKind::kDamaged, &BlockRecord::kind);
   store_.GetStatistics().scrubbed_bytes += step.data_block_count * kBlockSize;
   co_return damaged;
 }

@@ -72,22 +72,6 @@ TEST_F(FaultBugTest, KnownBugCloneOfAParentWithALostBlockIsHealthy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_health("clone"), "degraded"), "\"ok\"");
 }
 
-TEST_F(FaultBugTest, KnownBugDamageThatLargeReadsFindDrainsNoDevice) {
-  simulation_.RunFor(3s);
-  for (uint64_t offset = 0; offset < kDiskSize; offset += kBlockSize)
-    CorruptBlock(*left_, /*write=*/1, offset);
-  for (int count = 0; count < 60; ++count) {
-    ASSERT_OK(ReadDisk());
-    simulation_.RunFor(300ms);
-  }
-  ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
-  simulation_.RunFor(30s);
-  const pb::ClusterStatus status = GetClusterStatus();
-  const int64_t failing_count =
-      std::ranges::count(status.problem_details(), "device_failing", &pb::ProblemInfo::kind);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failing_count, 1), "failing_count");
-}
-
 TEST_F(FaultBugTest, KnownBugLeaderChangeTurnsACleanStopIntoACrash) {
   bool has_handed_over = false;
   left_->GetServer()->HandOver([&] { has_handed_over = true; });

@@ -234,7 +234,10 @@ TEST_F(BlockStoreTest, NeighboursOfAnUnreadableBlockAreReadOneAtATime) {
   host.GetDrive().MakeUnreadable(FindOffset(3));
   host.GetDrive().GetOptions() = {.min_latency = 10ms, .max_latency = 10ms};
   const Duration start_time = host.GetSimulation().GetElapsedTime();
-  EXPECT_EQ(host.ReadRecords(kSegment, {0, 8}).value().checksum_error_count, 1);
+  int damaged_count = 0;
+  GetStore().SetDamageHandler([&](uint32_t, uint32_t) { ++damaged_count; });
+  ASSERT_TRUE(host.ReadRecords(kSegment, {0, 8}).ok());
+  EXPECT_EQ(damaged_count, 1);
   EXPECT_GE(host.GetSimulation().GetElapsedTime() - start_time, 90ms);
 }
 
