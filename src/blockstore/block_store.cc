@@ -118,6 +118,11 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
       defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
   void EnableReplacedBlocks() override { keeps_replaced_blocks_ = true; }
+  void EnableCommitPairs() override {
+    if (log_.GetFormatVersion() < kFormatVersionV07)
+      log_.RequireBatch(log_.GetOpenBatchNumber() + kCommitSlotCount);
+    log_.UpgradeFormat(kFormatVersionV07);
+  }
   void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
     return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
@@ -386,7 +391,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     // A write without a watermark comes from no owner.
     const bool keeps_replaced = keeps_replaced_blocks_ && stamp.acknowledged != Version() &&
                                 stamp.version > stamp.acknowledged;
-    if (keeps_replaced) log_.UpgradeFormat(kMaxFormatVersion);
+    if (keeps_replaced) log_.UpgradeFormat(kFormatVersionV06);
     BeginRecord(record_, type, segment, keeps_replaced ? RecordHeader::kKeepsReplacedFlag : 0);
     AppendStamp(record_, stamp);
   }
@@ -405,7 +410,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         segment, blocks, layers,
         {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count},
         IsDeferrable(stamp)));
-    if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kMaxFormatVersion);
+    if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kFormatVersionV06);
     if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
       log_.UpgradeFormat();
       flags |= kMatchLayerGroupFlag;
@@ -423,7 +428,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
       } else if (record.kind == RecordKind::kWhiteout) {
         entry = {IndexEntry::kWhiteoutLocation};
       } else if (record.kind == RecordKind::kLost) {
-        log_.UpgradeFormat(kMaxFormatVersion);
+        log_.UpgradeFormat(kFormatVersionV06);
         entry = {IndexEntry::kLostLocation, record.checksum};
       }
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});

@@ -139,6 +139,9 @@ class BlockStore {
   // another history, until the gap closes. That raises the format version.
   virtual void EnableReplacedBlocks() = 0;
 
+  // The store soon begins to write each commit block twice, which raises the format version to 4.
+  virtual void EnableCommitPairs() = 0;
+
   // If the device has been enlarged, adds its new space in the background. Needs format version 3.
   virtual void StartGrowth() = 0;
 

@@ -20,6 +20,7 @@ LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& stor
       durable_commit_(store.last.commit),
       open_commit_(store.last.commit),
       sealed_(store.last),
+      commit_mode_(store.commit_mode),
       log_parity_(store.log_parity),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
@@ -181,8 +182,12 @@ void LogWriter::InsertConfirmation() {
 
 void LogWriter::AddCommitBlock(Batch& batch) {
   batch.commit = sealed_.commit;
-  EncodeCommit(superblock_, batch.commit, sealed_.log_tail,
-               batch.metadata.AddBlock(batch.commit.GetLocation()));
+  commit_mode_ = batch.commit.ChooseMode(commit_mode_, superblock_.version);
+  const Location location = batch.commit.GetLocation(commit_mode_);
+  for (Location i = 0; i < Commit::GetCopyCount(commit_mode_); ++i) {
+    EncodeCommit(superblock_, batch.commit, sealed_.log_tail, batch.metadata.AddBlock(location + i),
+                 commit_mode_);
+  }
 }
 
 void LogWriter::RequireBatch(uint64_t batch_number) {
@@ -288,7 +293,7 @@ void LogWriter::FinishIntentWrite(const Status& status) {
   } else if (!status.ok()) {
     RecordError("write", status);
   } else if (!ring_batch_number_.has_value()) {
-    superblock_.version = kMaxFormatVersion;
+    UpgradeFormat(kFormatVersionV06);
     superblock_.intent_rings = intent_log_.GetRings();
     for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
     ring_batch_number_ = GetOpenBatchNumber();

@@ -177,7 +177,8 @@ class LogWriter {
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
   uint64_t acknowledged_batch_number_ = confirmed_batch_number_;
   uint64_t first_verified_batch_number_ = confirmed_batch_number_;
-  CommitBlock sealed_;  // Of the last sealed batch.
+  CommitBlock sealed_;      // Of the last sealed batch.
+  CommitMode commit_mode_;  // Of that batch.
   uint64_t sealed_size_ = 0;
   HostCounter* host_counter_ = nullptr;
   ImageStart last_image_;

@@ -19,7 +19,10 @@ struct RecoveredStore {
   Superblock superblock;
   // Of damaged superblocks and log blocks.
   BlockRepairs repairs;
-  CommitBlock last;  // Durable.
+  CommitBlock last;                              // Durable.
+  CommitMode commit_mode = CommitMode::kSingle;  // Of `last`.
+  // The block of the last pair that is damaged, or that a power loss has left unwritten.
+  BlockRepairs missing_commit_copy;
   // The slot after `last` holds the commit block of an incomplete batch.
   bool has_dropped_batch = false;
   // `last` continues its commit block with the intent log, and is durable only there.
