@@ -76,6 +76,9 @@ struct Superblock {
   IntentRings intent_rings;
   // Not 0 once the store has grown: its first `block_count`, where the parity blocks still begin.
   uint64_t parity_location = 0;
+  // One for each group of a stripe, or zeros. See ParityWriter. They lie in the data area, and
+  // versions up to 0.6.0 treat them as free space.
+  std::array<Location, kMaxParityStride> spare_parity_locations = {};
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {

@@ -6,8 +6,8 @@
 namespace petal::blockstore {
 
 // Verifies the metadata that the next Open would read. The state in memory replaces what is
-// damaged: superblocks and commit blocks are rewritten, and a checkpoint supersedes the log. It
-// also verifies the leaves of the index, and rewrites each that has a damaged copy.
+// damaged: superblocks, commit blocks and parity are rewritten, and a checkpoint supersedes the
+// log. It also verifies the leaves of the index, and rewrites each that has a damaged copy.
 class MetadataScrubber {
  public:
   // `on_log_damage` runs when NeedsCheckpoint becomes true.
@@ -33,6 +33,11 @@ class MetadataScrubber {
   Task<> VerifySuperblocks();
   Task<> VerifyCommitBlocks();
   Task<> VerifyLog();
+  // `parity` is that of the blocks that replay needs of the finished stripe at `stripe_start`.
+  Task<> VerifyFinishedParity(uint64_t stripe_start, StripeParity parity, LogCursor replay_start);
+  Task<> VerifyOpenParity();
+  // Returns whether the log has written nothing since `sequence` was that of its durable commit.
+  bool IsLogIdle(uint64_t sequence) const;
   Task<> VerifyLeaves(SegmentId segment);
 
   const DeviceIo io_;

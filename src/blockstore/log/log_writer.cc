@@ -21,7 +21,7 @@ LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& stor
       open_commit_(store.last.commit),
       sealed_(store.last),
       commit_mode_(store.commit_mode),
-      log_parity_(store.log_parity),
+      parity_writer_(layout_, store.log_parity, store.last.commit.end.position / kLogPayloadSize),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
       retry_timer_(loop),
@@ -89,20 +89,7 @@ void LogWriter::AppendLogBlock() {
   end.chain = EncodeLogBlock(end.chain, header, log_tail_, block);
   AddUnframedBlock(layout_.GetLocation(index), block);
   log_tail_.clear();
-  const size_t group_index = index % log_parity_.size();
-  AddToParity(block, log_parity_[group_index]);
-  changed_parity_locations_[group_index] = layout_.GetParityLocation(index);
-  if (layout_.GetStripeStart(index + 1) != index + 1) return;
-  AddParityBlocks();
-  std::ranges::fill(log_parity_, BlockBytes());
-}
-
-void LogWriter::AddParityBlocks() {
-  for (size_t index = 0; index < log_parity_.size(); ++index) {
-    if (const auto location = std::exchange(changed_parity_locations_[index], std::nullopt)) {
-      std::ranges::copy(log_parity_[index], batches_.back().metadata.AddBlock(*location).begin());
-    }
-  }
+  parity_writer_.AddLogBlock(index, block);
 }
 
 void LogWriter::UpgradeFormat(uint32_t version) {
@@ -153,7 +140,7 @@ void LogWriter::SealOpenBatch(bool names_frame_position) {
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
   AddSuperblock(batch);
-  AddParityBlocks();
+  parity_writer_.SealBatch();
   sealed_.commit = open_commit_;
   if (names_frame_position) sealed_.commit.SetFramePosition(intent_log_.GetHeadPosition());
   sealed_.log_tail = log_tail_;
@@ -181,6 +168,7 @@ void LogWriter::InsertConfirmation() {
 }
 
 void LogWriter::AddCommitBlock(Batch& batch) {
+  parity_writer_.AddWrites(batch.metadata);
   batch.commit = sealed_.commit;
   commit_mode_ = batch.commit.ChooseMode(commit_mode_, superblock_.version);
   const Location location = batch.commit.GetLocation(commit_mode_);

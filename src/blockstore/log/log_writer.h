@@ -10,6 +10,7 @@
 #include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/intent_log.h"
 #include "blockstore/log/intent_policy.h"
+#include "blockstore/log/parity_writer.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/write_buffer.h"
 #include "runtime/device.h"
@@ -70,6 +71,8 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
+  ParityWriter& GetParityWriter() { return parity_writer_; }
+
   uint32_t GetFormatVersion() const { return superblock_.version; }
   // Raises the superblocks to `version` with the open batch, unless they have reached it.
   void UpgradeFormat(uint32_t version = kFormatVersion);
@@ -124,12 +127,10 @@ class LogWriter {
   void SealWriteBack();
   // Puts a commit block that repeats the durable one before the open batch.
   void InsertConfirmation();
-  // Adds the commit block of sealed_.
+  // Adds the commit blocks of sealed_, and the parity that is due.
   void AddCommitBlock(Batch& batch);
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
-  // Adds the blocks of log_parity_ that have changed to the open batch.
-  void AddParityBlocks();
   // Adds at most one, because a power loss may leave the blocks of a batch unreadable.
   void AddSuperblock(Batch& batch);
   void ScheduleSubmit();
@@ -182,8 +183,7 @@ class LogWriter {
   uint64_t sealed_size_ = 0;
   HostCounter* host_counter_ = nullptr;
   ImageStart last_image_;
-  StripeParity log_parity_;
-  std::array<std::optional<Location>, kMaxParityStride> changed_parity_locations_;
+  ParityWriter parity_writer_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;

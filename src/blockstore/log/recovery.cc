@@ -162,6 +162,12 @@ Task<Status> LoadLastCommit(DeviceIo io, bool may_drop_batch, RecoveredStore& st
                                                     store.has_dropped_batch));
   store.last = last;
   store.commit_mode = last.mode;
+  // A commit also writes parity of the batch before it.
+  store.unconfirmed_parity_position = last.commit.batch_begin.position;
+  for (const StatusOr<StoredCommit>& slot : slots) {
+    if (slot.ok() && slot->commit.sequence + 1 == last.commit.sequence)
+      store.unconfirmed_parity_position = slot->commit.batch_begin.position;
+  }
   Location location = last.commit.GetLocation(last.mode);
   for (const StatusOr<StoredCommit>& copy : GetSlots(slots, last.commit.sequence, last.mode)) {
     if (!copy.ok() || copy->commit.checksum != last.commit.checksum) {
@@ -221,14 +227,14 @@ Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin
   co_return absl::OkStatus();
 }
 
-// The parity that the last batch or a dropped one has changed may be torn or outdated. An earlier
-// release updates none.
+// The parity that the last two batches or a dropped one have changed may be torn or outdated. An
+// earlier release updates none.
 Task<Status> RefreshLogParity(DeviceIo io, RecoveredStore& store) {
   store.log_parity.resize(store.log_layout.GetParityStride());
   if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
   const Commit& commit = store.last.commit;
   uint64_t position = commit.checkpoint.replay_start.position;
-  if (commit.NeedsConfirmation()) position = std::max(position, commit.batch_begin.position);
+  if (commit.NeedsConfirmation()) position = std::max(position, store.unconfirmed_parity_position);
   co_return co_await RewriteLogParity(io, store, position);
 }
 
@@ -408,6 +414,7 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
                  GetMessage(parity_status));
     store.log_layout.SetParityLocations({});
   }
+  if (ReserveSpareParity(store)) co_return co_await RewriteSuperblocks(io, store.superblock);
   co_return absl::OkStatus();
 }
 

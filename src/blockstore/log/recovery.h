@@ -35,12 +35,16 @@ struct RecoveredStore {
   ParityTable parity_table;
   // Of the unfinished parity stripe.
   StripeParity log_parity;
+  // The parity of the log from this position on may be outdated.
+  uint64_t unconfirmed_parity_position = 0;
+  // The blocks of Superblock::spare_parity_locations that are taken from `free_space`.
+  uint64_t spare_parity_count = 0;
   StoreState state;
   FreeSpaceMap free_space;
 
   uint64_t CountDataBlocks() const {
     return superblock.block_count - superblock.GetFirstDataLocation() -
-           superblock.CountInnerParityBlocks() - parity_table.GetBlockCount();
+           superblock.CountInnerParityBlocks() - parity_table.GetBlockCount() - spare_parity_count;
   }
 };
 
