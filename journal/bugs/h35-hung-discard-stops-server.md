@@ -1,11 +1,22 @@
-# H35: a drive that hangs in a discard stops its server's other devices (open)
+# H35: a drive that hangs in a discard stops its server's other devices
 
 **Found by** an independent tester (a model) of the block store.
 
-**Symptom.** The healthy devices of that thread stop serving.
+**Symptom.** The healthy devices of that thread stopped serving.
 
-**Cause.** `UringDevice::GetSize` calls `lseek` on the event loop, and the discard holds the inode's lock.
+**Cause.** `UringDevice::GetSize` called `lseek` on the event loop. From Linux 6.15 on, a discard holds the inode lock that it takes.
 
-**Tried.** No fix yet.
+**Fix.** These calls of a running server's event loop could wait for a device:
 
-**Test.** The expected failure `test_hung_discard_stops_no_other_device`. It needs loop devices and Linux 6.15.
+| call | now |
+|---|---|
+| `lseek` for the size | `BLKGETSIZE64`, or `statx` with `AT_STATX_DONT_SYNC`; both return the size in memory |
+| `open`, `flock`, `fstatfs`, `lseek` and `stat` of a device that is being opened | on another thread, with a timeout |
+| `realpath` of every device in `server add-device` | on another thread |
+| the destructor of a retired device, during a discard, a move or a read of the metadata scrub | it is closed once `Device::HasPendingOperation` is false |
+
+`close` of an idle retired device remains on the event loop. It waits only on a FUSE or network file system whose server hangs at that moment.
+
+**Cost.** A file on such a file system that another machine enlarges is noticed only once the kernel refreshes its attributes.
+
+**Test.** `test_hung_discard_stops_no_other_device`. It needs loop devices, and shows the defect from Linux 6.15 on.

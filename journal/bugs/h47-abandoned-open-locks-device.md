@@ -1,11 +1,13 @@
-# H47: a drive that stalls during its open stays locked (open)
+# H47: a drive that stalls during its open stays locked
 
 **Found by** an independent tester (a model) of the block store.
 
-**Symptom.** `server add-device` refuses the recovered drive until its server restarts.
+**Symptom.** `server add-device` refused the recovered drive until its server restarted.
 
-**Cause.** The abandoned open keeps the device and its lock.
+**Cause.** The abandoned open kept the device and its lock.
 
-**Tried.** No fix yet.
+**Fix.** An abandoned open starts no further operation, and closes the device once its last one has ended.
 
-**Test.** The expected failure `test_add_device_reopens_a_device_that_stalled_during_the_start`.
+**Cost.** None.
+
+**Test.** `test_add_device_reopens_a_device_that_stalled_during_the_start`.
