@@ -29,6 +29,8 @@ constexpr size_t kMaxPropertiesSize = 2 * kKiB;
 // The pace of the checkpoints that no mutation pays for.
 constexpr uint64_t kReclaimStepBytes = 64 * kKiB;
 constexpr Duration kReclaimInterval = 1ms;
+// Such a record is no larger than that of the largest Install.
+constexpr size_t kMaxReleasedLocationCount = 4096;
 
 BlockRange ClampRange(BlockRange blocks) {
   return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
@@ -102,7 +104,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   }
   void SetIntentLogEnabled(bool is_enabled) override { log_.SetIntentLogEnabled(is_enabled); }
   bool MayLackCommits() const override { return log_.HasLossMark(); }
-  void StartMetadataScrub() override { metadata_scrubber_.StartPass(); }
+  void StartMetadataScrub(ScrubPacer pacer) override {
+    metadata_scrubber_.StartPass(std::move(pacer));
+  }
   bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
   uint64_t GetMetadataErrorCount() const override {
     return store_->repairs.size() + metadata_scrubber_.GetErrorCount();
@@ -289,8 +293,13 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     }
     return ranges;
   }
-  void ReleaseReplacedBlocks(SegmentId segment, Version last) override {
+  void ReleaseReplacedBlocks(SegmentId segment, Version last,
+                             std::span<const uint32_t> kept_checksums) override {
     if (GetKeptBlockCount(segment) == 0) return;
+    if (log_.GetFormatVersion() >= kFormatVersionV07) {
+      return ReleaseLocations(
+          segment, state_.GetReplica(segment).replaced_blocks.ListUnneeded(last, kept_checksums));
+    }
     BeginRecord(record_, RecordType::kReleaseReplaced, segment);
     AppendVersion(record_, last);
     CommitRecord();
@@ -406,10 +415,15 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
     const uint64_t whiteout_count =
         std::ranges::count(records, RecordKind::kWhiteout, &BlockRecord::kind);
-    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
-        segment, blocks, layers,
-        {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count},
-        IsDeferrable(stamp)));
+    const Replica& replica = state_.GetReplica(segment);
+    std::vector<Location> duplicates;
+    if (stamp == nullptr && !replica.progress.IsComplete() &&
+        log_.GetFormatVersion() >= kFormatVersionV07)
+      duplicates = replica.replaced_blocks.ListDuplicates(replica.progress.run_start, records);
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(segment, blocks, layers,
+                                              {records.size(), data.size() / kBlockSize,
+                                               damaged_count, whiteout_count, duplicates.size()},
+                                              IsDeferrable(stamp)));
     if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kFormatVersionV06);
     if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
       log_.UpgradeFormat();
@@ -434,7 +448,19 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }
     CommitRequest(segment, data.size() / kBlockSize);
+    ReleaseLocations(segment, std::move(duplicates));
     return absl::OkStatus();
+  }
+
+  void ReleaseLocations(SegmentId segment, std::vector<Location> locations) {
+    std::ranges::sort(locations);
+    for (std::span<const Location> rest = locations; !rest.empty();) {
+      const size_t count = std::min<size_t>(rest.size(), kMaxReleasedLocationCount);
+      BeginRecord(record_, RecordType::kReleaseLocations, segment);
+      AppendArray(record_, rest.first(count));
+      CommitRecord();
+      rest = rest.subspan(count);
+    }
   }
 
   // Adds whole blocks to the open batch, and returns their locations.

@@ -16,6 +16,7 @@
 #include "blockstore/store_types.h"
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
+#include "runtime/future.h"
 #include "runtime/host_counter.h"
 #include "runtime/task.h"
 
@@ -147,7 +148,9 @@ class BlockStore {
 
   // Verifies in the background the metadata that the next Open would read, and replaces what is
   // damaged. Does nothing while IsScrubbingMetadata, which lasts until the repairs are durable.
-  virtual void StartMetadataScrub() = 0;
+  // Unless `pacer` is null, the scrub awaits it whenever it has read as many blocks as it returned.
+  using ScrubPacer = absl::AnyInvocable<Future<uint64_t>()>;
+  virtual void StartMetadataScrub(ScrubPacer pacer = nullptr) = 0;
   virtual bool IsScrubbingMetadata() const = 0;
   // The errors that Open and the scrubs since have found.
   virtual uint64_t GetMetadataErrorCount() const = 0;
@@ -254,8 +257,10 @@ class BlockStore {
   virtual bool NeedsKeptBlocks() const = 0;
   // Returns the ranges of the writes up to `last` for which the store keeps blocks, in any order.
   virtual std::vector<BlockRange> ListReplacedRanges(SegmentId segment, Version last) const = 0;
-  // Frees those blocks.
-  virtual void ReleaseReplacedBlocks(SegmentId segment, Version last) = 0;
+  // Frees those blocks. From format version 4 on, those with one of the ascending `kept_checksums`
+  // stay, and an Install frees each block of an earlier run whose data it stores again.
+  virtual void ReleaseReplacedBlocks(SegmentId segment, Version last,
+                                     std::span<const uint32_t> kept_checksums) = 0;
 
   // Queries. They require that the index of their blocks is resident. Those that return a prefix
   // require that only of the first block, and end where the index is not resident. A resident index

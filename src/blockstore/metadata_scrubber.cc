@@ -9,16 +9,27 @@ constexpr uint64_t kReadBlockCount = 64;
 
 }  // namespace
 
-void MetadataScrubber::StartPass() {
-  if (!IsRunning() && log_.GetHealth().ok()) tasks_.Spawn(RunPass());
+void MetadataScrubber::StartPass(BlockStore::ScrubPacer pacer) {
+  if (IsRunning() || !log_.GetHealth().ok()) return;
+  pacer_ = std::move(pacer);
+  allowed_block_count_ = 0;
+  tasks_.Spawn(RunPass());
+}
+
+Task<uint64_t> MetadataScrubber::WaitForBudget(uint64_t max_count) {
+  if (!pacer_) co_return max_count;
+  while (allowed_block_count_ == 0) allowed_block_count_ = co_await pacer_();
+  const uint64_t count = std::min(allowed_block_count_, max_count);
+  allowed_block_count_ -= count;
+  co_return count;
 }
 
 Task<> MetadataScrubber::RunPass() {
   const uint64_t earlier_error_count = GetErrorCount();
   co_await VerifySuperblocks();
   co_await VerifyCommitBlocks();
-  co_await VerifyLog();
   co_await VerifyOpenParity();
+  co_await VerifyLog();
   const StoreState::ReplicaMap& replicas = store_.state.GetReplicas();
   for (auto replica = replicas.begin(); replica != replicas.end();) {
     const SegmentId segment = replica->first;
@@ -78,8 +89,9 @@ Task<> MetadataScrubber::VerifyLog() {
        index < end_index && is_intact && !is_superseded();) {
     const uint64_t stripe_start = layout.GetStripeStart(index);
     const uint64_t stripe_end = stripe_start + kParityGroupSize * parity.size();
-    const Extent extent =
-        layout.GetExtent(index, std::min({end_index - index, stripe_end - index, kReadBlockCount}));
+    const uint64_t max_count = std::min(std::min(end_index, stripe_end) - index, kReadBlockCount);
+    const uint64_t count = co_await WaitForBudget(max_count);
+    const Extent extent = layout.GetExtent(index, count);
     const MutableByteSpan blocks = buffer.GetBlocks(0, extent.count);
     const Status status = co_await io_.Read(extent.location, blocks);
     is_intact = status.ok() && FollowLogChain(blocks, chain) == extent.count;
@@ -104,6 +116,7 @@ Task<> MetadataScrubber::VerifyFinishedParity(uint64_t stripe_start, StripeParit
   for (size_t offset = 0; offset < parity.size(); ++offset) {
     const std::optional<Location> location = layout.GetParityLocation(stripe_start + offset);
     if (!location.has_value()) co_return;
+    co_await WaitForBudget();
     const Status status = co_await io_.Read(*location, buffer.GetBlocks(0));
     if (log_.GetCheckpointState().replay_start != replay_start ||
         layout.IsParityReused(stripe_start, log_.GetEnd().position / kLogPayloadSize)) {
@@ -150,6 +163,7 @@ Task<> MetadataScrubber::VerifyLeaves(SegmentId segment) {
       continue;
     bool is_intact = true;
     for (size_t i = 0; i < kLeafCopyCount && is_intact; ++i) {
+      co_await WaitForBudget();
       is_intact = co_await ReadLeafCopy(io_, reference, i, buffer.GetBlocks(0));
     }
     // The blocks of a leaf that was rewritten meanwhile may have been reused.

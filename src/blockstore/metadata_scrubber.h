@@ -20,7 +20,7 @@ class MetadataScrubber {
         on_log_damage_(std::move(on_log_damage)) {}
 
   // Does nothing while a pass runs. A pass ends once its repairs are durable.
-  void StartPass();
+  void StartPass(BlockStore::ScrubPacer pacer);
   bool IsRunning() const { return tasks_.GetTaskCount() != 0; }
   uint64_t GetErrorCount() const { return error_count_ + pager_.GetDamagedLeafCount(); }
   // Returns whether recovery could need a log block that a pass has not found intact.
@@ -30,6 +30,8 @@ class MetadataScrubber {
 
  private:
   Task<> RunPass();
+  // Waits until it may read, and returns how many blocks: from 1 to `max_count`.
+  Task<uint64_t> WaitForBudget(uint64_t max_count = 1);
   Task<> VerifySuperblocks();
   Task<> VerifyCommitBlocks();
   Task<> VerifyLog();
@@ -45,6 +47,8 @@ class MetadataScrubber {
   LogWriter& log_;
   IndexPager& pager_;
   Callback on_log_damage_;
+  BlockStore::ScrubPacer pacer_;
+  uint64_t allowed_block_count_ = 0;
   uint64_t damaged_log_end_ = 0;
   uint64_t error_count_ = 0;
   TaskScope tasks_;

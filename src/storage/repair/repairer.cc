@@ -20,6 +20,9 @@ constexpr Duration kOwnerPollInterval = 1ms;
 // and waits for a commit after this many.
 constexpr uint64_t kMaxOverlaidRecordCount = 1024;
 constexpr uint64_t kMaxOverlaidRecordsPerCommit = 16 * kMaxOverlaidRecordCount;
+// An install frees replaced blocks only after it has stored their data again, so twice this many
+// must fit in the smallest reserve for overwrites.
+constexpr uint64_t kMaxRevertedRecordCount = 16;
 
 }  // namespace
 
@@ -189,8 +192,9 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, ui
   const auto first = std::ranges::lower_bound(records, next_block, {}, &BlockRecord::block);
   uint64_t record_count = records.end() - first;
   BlockRange blocks{next_block, kSegmentBlockLimit};
-  if (const uint64_t size = budget.GetTransferSize(kWrite, urgency, record_count);
-      record_count > 2 * size) {
+  uint64_t size = budget.GetTransferSize(kWrite, urgency, record_count);
+  if (store_.GetBlocks().NeedsKeptBlocks()) size = std::min(size, kMaxRevertedRecordCount);
+  if (record_count > 2 * size) {
     record_count = size;
     blocks.end = first[static_cast<ptrdiff_t>(size) - 1].block + 1;
   }

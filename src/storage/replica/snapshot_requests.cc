@@ -4,6 +4,7 @@
 
 #include "storage/local_store.h"
 #include "storage/scrub/block_repairer.h"
+#include "storage/scrub/scrubber.h"
 
 namespace petal {
 
@@ -23,6 +24,8 @@ std::optional<std::string> ListLayerChanges(Replica& replica, const IoRequest& r
   BlockStore::ChangedExtents changes =
       blocks.CompareLayers(replica.GetId(), base_layer, request.layer, request.blocks);
   if (changes.lost_blocks.GetCount() != 0) {
+    // Each report of further damage repeats the search for all earlier damage.
+    replica.GetStore().GetScrubber().RepairLostLeaves();
     replica.StartBlockRepair(changes.lost_blocks);
     const BlockRepairer* repairer = replica.FindBlockRepairer();
     if (repairer == nullptr || !repairer->HasDamage() || !repairer->IsLost()) return std::nullopt;

@@ -22,11 +22,35 @@ constexpr Duration kMaxLostRetryDelay = 60s;
 // Corruption on the way from a device may be transient, so a replica is asked this often.
 constexpr int kLostPassCount = 3;
 constexpr uint64_t kStepRecordCount = 256;
+// A lost leaf has a record for each block and snapshot, and none of them needs a read.
+constexpr uint64_t kMaxLostStepRecordCount = 16384;
 // Past this many ranges, blocks are remembered in aligned groups, which bounds the memory.
 constexpr size_t kMaxExactRangeCount = 4096;
 constexpr uint64_t kGroupBlockCount = 4096;
 // The store's properties have a size limit.
 constexpr int kMaxSavedDiskCount = 16;
+
+// Shortens `ranges` to `max_count` records, or to more if the further ones are lost. The index of
+// the first block must be resident.
+void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
+                 std::vector<BlockRange>& ranges) {
+  std::vector<BlockRange> longer = ranges;
+  LimitRanges(blocks, segment, Tombstones::kHidingData, max_count, ranges);
+  const auto count_other_records = [&](std::span<const BlockRange> counted) {
+    uint64_t count = 0;
+    for (const BlockRange range : counted) {
+      count += std::ranges::count_if(
+          blocks.ListRecords(segment, range),
+          [](const BlockRecord& record) { return record.kind != RecordKind::kLost; });
+    }
+    return count;
+  };
+  if (longer == ranges || count_other_records(ranges) > max_count / 2) return;
+  for (uint64_t count = kMaxLostStepRecordCount; count > max_count; count /= 4) {
+    LimitRanges(blocks, segment, Tombstones::kHidingData, count, longer);
+    if (count_other_records(longer) <= max_count) return ranges.swap(longer);
+  }
+}
 
 // Removes from `damaged` the records that `batch` restores.
 Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet& batch,
@@ -258,7 +282,7 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   BlockStore& blocks = store.GetBlocks();
   PETAL_CO_RETURN_IF_ERROR(
       co_await LoadIndexPrefix(store.GetContext().node.loop, blocks, replica.GetId(), ranges));
-  LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData,
+  LimitToStep(blocks, replica.GetId(),
               budget.GetTransferSize(RepairBudget::Direction::kRead, kUrgency, kStepRecordCount),
               ranges);
   Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
@@ -280,10 +304,15 @@ Task<Status> VisitDamagedRecords(const Replica& replica, RangeSet blocks, Damage
 }
 
 Task<> BlockRepairer::VerifySuspectBlocks() {
-  std::vector<BlockRange> ranges = suspects_.ListRanges({0, kSegmentBlockLimit}, kStepRecordCount);
-  const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
-  for (const BlockRange range : ranges) suspects_.Remove(range);
-  if (records.ok()) replica_.RecordDamage(*records);
+  // All are verified before the next pass, which visits every damaged block again.
+  for (BlockRange rest{0, kSegmentBlockLimit}; suspects_.Overlaps(rest);) {
+    std::vector<BlockRange> ranges = suspects_.ListRanges(rest, kStepRecordCount);
+    const StatusOr<std::vector<BlockRecord>> records =
+        co_await FindDamagedRecords(replica_, ranges);
+    for (const BlockRange range : ranges) suspects_.Remove(range);
+    if (records.ok()) replica_.RecordDamage(*records);
+    rest.begin = ranges.back().end;
+  }
 }
 
 Task<> BlockRepairer::RunPass() {

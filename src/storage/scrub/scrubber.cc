@@ -25,6 +25,10 @@ constexpr Duration kSampleInterval = 1min;
 constexpr Duration kMetadataScrubInterval = 1min;
 // The least ratio of the interval to the duration of a background scrub of the metadata.
 constexpr int kMetadataScrubIdleFactor = 200;
+// Above this load, that scrub reads few blocks at a time. It ends before the budget has learned
+// how many a slow device can take.
+constexpr double kIdleLoad = 0.02;
+constexpr uint64_t kLoadedMetadataReadCount = 2;
 // The store's properties have a size limit.
 constexpr int kMaxMismatchCount = 16;
 
@@ -75,20 +79,41 @@ Task<> Scrubber::RunMetadataPasses() {
   while (true) {
     co_await Sleep(loop_, std::max(min_interval, scrub_duration * kMetadataScrubIdleFactor));
     const Time start_time = loop_.GetTime();
-    if (store_.GetId() != 0) co_await ScrubMetadata(start_time + kMetadataScrubInterval);
+    if (store_.GetId() != 0) co_await RunMetadataPass(start_time + kMetadataScrubInterval);
     scrub_duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
   }
 }
 
 Task<> Scrubber::ScrubMetadata(Time deadline) {
-  BlockStore& blocks = store_.GetBlocks();
-  blocks.StartMetadataScrub();
-  while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
-  for (const auto& [segment, range] : blocks.TakeLostRanges()) {
+  unpaced_end_time_ = deadline;
+  return RunMetadataPass(deadline);
+}
+
+Task<> Scrubber::GrantMetadataReads(std::function<void(uint64_t)> on_granted) {
+  if (loop_.GetTime() < unpaced_end_time_) co_return on_granted(kStepRecordCount);
+  const Semaphore::Permit turn =
+      co_await store_.GetRepairBudget().WaitForTurn(RepairUrgency::kBackground);
+  const bool is_idle = store_.GetLoadMeter().GetLoad(loop_.GetTime()) < kIdleLoad;
+  on_granted(is_idle ? kStepRecordCount : kLoadedMetadataReadCount);
+}
+
+void Scrubber::RepairLostLeaves() {
+  for (const auto& [segment, range] : store_.GetBlocks().TakeLostRanges()) {
     spdlog::warn("device {} has lost the index of blocks [{}, {}) of segment {}.{}",
                  store_.GetDevice().label, range.begin, range.end, segment.disk, segment.index);
     if (Replica* replica = FindMember(segment)) replica->StartBlockRepair(range);
   }
+}
+
+Task<> Scrubber::RunMetadataPass(Time deadline) {
+  BlockStore& blocks = store_.GetBlocks();
+  blocks.StartMetadataScrub([this] {
+    Future<uint64_t> block_count(loop_);
+    tasks_.Spawn(GrantMetadataReads(block_count.GetSetter()));
+    return block_count;
+  });
+  while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
+  RepairLostLeaves();
   const uint64_t error_count = blocks.GetMetadataErrorCount();
   if (error_count == reported_metadata_error_count_) co_return;
   spdlog::warn("device {} had damaged metadata, which is written again", store_.GetDevice().label);
@@ -175,7 +200,7 @@ void Scrubber::HandleRequest(const pb::ScrubCursor& request, Responder responder
 Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
   const SegmentId segment = Decode(request.segment());
   if (request.next_block() == 0 && loop_.GetTime() >= next_requested_metadata_scrub_time_) {
-    co_await ScrubMetadata(loop_.GetTime() + kMaxStepTime);
+    co_await RunMetadataPass(loop_.GetTime() + kMaxStepTime);
     // A long log is not read again for each replica.
     if (store_.GetBlocks().IsScrubbingMetadata())
       next_requested_metadata_scrub_time_ = loop_.GetTime() + kMetadataScrubInterval;
