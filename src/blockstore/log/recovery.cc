@@ -160,7 +160,7 @@ Task<Status> LoadLastCommit(DeviceIo io, bool may_drop_batch, RecoveredStore& st
   PETAL_CO_ASSIGN_OR_RETURN(const StoredCommit last,
                             co_await FindLastCommit(io, store.superblock, slots, may_drop_batch,
                                                     store.has_dropped_batch));
-  store.last = last;
+  store.last = {last.commit, last.log_tail};
   store.commit_mode = last.mode;
   // A commit also writes parity of the batch before it.
   store.unconfirmed_parity_position = last.commit.batch_begin.position;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "blockstore/index/block_index.h"
+
 namespace petal::blockstore {
 namespace {
 

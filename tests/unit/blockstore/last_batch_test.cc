@@ -17,6 +17,11 @@ class LastBatchTest : public StoreFixture {
     ASSERT_EQ(WriteDurably(0, MakeBlocks(kOldValue, kBlockCount)), absl::OkStatus());
   }
 
+  void EnableCommitPairs() {
+    GetStore().EnableCommitPairs();
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+
   Superblock ReadSuperblock() { return *DecodeSuperblock(*host.GetDrive().CopyImage().at(0)); }
 
   Commit ReadNewestCommit() {
@@ -49,15 +54,17 @@ class CommitPairTest : public LastBatchTest {
  protected:
   void SetUp() override {
     LastBatchTest::SetUp();
-    GetStore().EnableCommitPairs();
-    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    EnableCommitPairs();
   }
 };
 
 // The parameter is whether the store writes pairs of commit blocks.
-class CommitModeTest : public CommitPairTest, public testing::WithParamInterface<bool> {
+class CommitModeTest : public LastBatchTest, public testing::WithParamInterface<bool> {
  protected:
-  void SetUp() override { GetParam() ? CommitPairTest::SetUp() : LastBatchTest::SetUp(); }
+  void SetUp() override {
+    LastBatchTest::SetUp();
+    if (GetParam()) EnableCommitPairs();
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Pairs, CommitModeTest, testing::Bool());
