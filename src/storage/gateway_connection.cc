@@ -439,9 +439,22 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   }
 }
 
-void GatewayConnection::UpdateFlowControl(Channel& channel) const {
+void GatewayConnection::UpdateFlowControl(Channel& channel) {
   channel.SetHandlerBytes(pending_bytes_);
-  channel.SetReadingPaused(pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes);
+  const bool is_paused = pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes;
+  channel.SetReadingPaused(is_paused);
+  if (!is_paused) return keepalive_timer_.Cancel();
+  ScheduleKeepalive();
+}
+
+void GatewayConnection::ScheduleKeepalive() {
+  keepalive_timer_.StartIfIdle(stores_.GetNode().GetTiming().suspicion_timeout / 2, [this] {
+    const auto channel = channel_.lock();
+    if (channel == nullptr || !channel->IsOpen()) return;
+    // Every release ignores a response that matches no call.
+    if (channel->GetQueuedBytes() == 0) channel->SendMessage(FrameType::kResponse, pb::Response());
+    ScheduleKeepalive();
+  });
 }
 
 }  // namespace petal

@@ -56,11 +56,14 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
                            Time arrival_time);
   void FinishOperation(const Operation& operation, IoResult result, ByteSpan payload);
-  void UpdateFlowControl(Channel& channel) const;
+  void UpdateFlowControl(Channel& channel);
+  // Sends keepalives while reading is paused, because the gateway's pings then get no answer.
+  void ScheduleKeepalive();
 
   StoreSet& stores_;
   std::weak_ptr<Channel> channel_;
   size_t pending_bytes_ = 0;
+  Timer keepalive_timer_{stores_.GetNode().loop};
 };
 
 }  // namespace petal

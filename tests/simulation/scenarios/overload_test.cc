@@ -1,7 +1,6 @@
-// Expected failures on slow devices. Each test fails once its bug is fixed.
+// Saturated and slow devices.
 
 #include <absl/strings/match.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -61,7 +60,7 @@ class OverloadTest : public Scenario {
   uint64_t read_bytes_ = 0;
 };
 
-TEST_F(OverloadTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
+TEST_F(OverloadTest, LargeReadsMakeNoHealthyServerUnreachable) {
   ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/2, /*depth=*/16));
   simulation_.RunFor(15s);
   const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
@@ -69,7 +68,7 @@ TEST_F(OverloadTest, KnownBugLargeReadsMakeHealthyServersUnreachable) {
     return absl::StrContains(event.text(), "cannot reach it") ||
            absl::StrContains(event.text(), "reaches at most one");
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bypass_count, 0), "bypass_count");
+  EXPECT_EQ(bypass_count, 0);
 }
 
 TEST_F(OverloadTest, RepairKeepsItsShareBesideLargeReads) {
@@ -85,6 +84,30 @@ TEST_F(OverloadTest, RepairKeepsItsShareBesideLargeReads) {
   // A copied byte is read and written.
   const uint64_t repair_bytes = 2 * (status.repair_bytes_total() - old_repair_bytes);
   EXPECT_GE(repair_bytes, read_bytes_ / 40);
+}
+
+class HardDiskOverloadTest : public OverloadTest {
+ protected:
+  HardDiskOverloadTest()
+      : OverloadTest(
+            {.storage_count = 5, .drive_size = 128 * kMiB, .drive_rate_limit = {200, 150 * kMiB}}) {
+  }
+};
+
+TEST_F(HardDiskOverloadTest, LargeReadOfScatteredBlocksFinishes) {
+  constexpr uint64_t kSize = 24 * kMiB;
+  constexpr uint64_t kBlockCount = kSize / kBlockSize;
+  ASSERT_OK(CreateDisk(0, kSize, /*slot_count=*/2));
+  size_t pending_count = 0;
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    // The stride is coprime to kBlockCount.
+    const DiskRequest write{RequestKind::kWrite, index * 1031 % kBlockCount * kBlockSize};
+    pending_count +=
+        GetOwner(0).SubmitRequest(GetDiskName(0), write, [&](const Status&) { --pending_count; });
+    ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count < 64; }, 30s));
+  }
+  ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 30s));
+  ASSERT_OK(cluster_.RunRequest(GetOwner(0), GetDiskName(0), {RequestKind::kRead, 0, kSize}, 60s));
 }
 
 class CompetingGatewaysTest : public OverloadTest {
