@@ -83,7 +83,11 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
             if (!deferred_.empty()) request.overtake_time = context_.GetLoop().GetEventTime();
             SubmitAdmitted(request);
           }),
-      flattener_(context.GetLoop(), leader, clone_reader_, pipeline_, segment_count),
+      flattener_(context.GetLoop(), leader, clone_reader_, pipeline_, segment_count,
+                 [this] {
+                   UpdateFlattener();
+                   UpdateOwnership();
+                 }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}
@@ -273,7 +277,10 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     return pb::OwnerRequest::RELEASE;
   }
   if (view_.has_pending_snapshot()) return group_cut_.ChooseAction(view_);
-  if (!view_.release_requested() || (generation_ != 0 && !pipeline_.IsIdle())) return std::nullopt;
+  if (!view_.release_requested() || flattener_.IsRunning() ||
+      (generation_ != 0 && !pipeline_.IsIdle())) {
+    return std::nullopt;
+  }
   SetGeneration(0);
   return pb::OwnerRequest::RELEASE;
 }

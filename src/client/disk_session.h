@@ -88,7 +88,7 @@ class DiskSession {
   // Tells the segments if another gateway may have served a client of this attachment.
   // `skipped_count` generations lie between `view_` and the previous view of the attachment.
   void UpdateExclusiveGeneration(Generation skipped_count);
-  void UpdateFlattener() { flattener_.Update(view_, view_.release_requested() ? 0 : generation_); }
+  void UpdateFlattener() { flattener_.Update(view_, generation_); }
   void ResolveAllWrites();
   void ReleaseIfWriteIsBlocked();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.

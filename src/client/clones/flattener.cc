@@ -14,11 +14,13 @@ constexpr size_t kMaxStripesInFlight = 16;
 constexpr Duration kReportInterval = 250ms;
 constexpr Duration kLeaderRetryInterval = 100ms;
 constexpr Duration kRestartDelay = 1s;
+constexpr Duration kTurnTimeout = 500ms;
 
 }  // namespace
 
 void Flattener::Update(const pb::DiskView& view, Generation generation) {
-  if (!view.has_flatten_block()) generation = 0;
+  const bool has_turn = view.is_shared() && generation != ended_generation_;
+  if (!view.has_flatten_block() || (view.release_requested() && !has_turn)) generation = 0;
   if (generation_ == generation) return;
   tasks_.CancelAll();
   report_task_.CancelAll();
@@ -33,7 +35,16 @@ void Flattener::Update(const pb::DiskView& view, Generation generation) {
   next_block_ = view.flatten_block();
   start_feature_level_ = reader_.GetFeatureLevel();
   if (next_block_ != 0) MarkCovered("client.flatten_resumed");
+  ScheduleTurnEnd(kTurnTimeout);
   tasks_.Spawn(Run(view.parent().block_count()));
+}
+
+void Flattener::ScheduleTurnEnd(Duration delay) {
+  if (ended_generation_ == generation_) return;
+  turn_timer_.Start(delay, [this] {
+    ended_generation_ = generation_;
+    on_turn_end_();
+  });
 }
 
 // The view that follows its last request cancels it, unless the flatten was started again at once.
@@ -51,6 +62,7 @@ Task<Status> Flattener::CopyBlocks(uint64_t block_count) {
   Time report_time = loop_.GetTime() + kReportInterval;
   const auto advance = [&](uint64_t block) {
     next_block_ = block;
+    ScheduleTurnEnd(Duration::zero());
     if (loop_.GetTime() < report_time || report_task_.GetTaskCount() != 0) return;
     report_time = loop_.GetTime() + kReportInterval;
     report_task_.Spawn(CallLeader(pb::OwnerRequest::ADVANCE_FLATTEN, absl::OkStatus()));

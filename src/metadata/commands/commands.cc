@@ -153,7 +153,13 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
         return absl::InvalidArgumentError("unknown feature level");
       }
       return Mutation([&](GlobalState& target) {
-        target.feature_level = std::max(target.feature_level, command.raise_feature_level());
+        const FeatureLevel old_level = target.feature_level;
+        target.feature_level = std::max(old_level, command.raise_feature_level());
+        if (old_level >= kFeatureLevelV07) return;
+        // An earlier recovery has kept their positions.
+        for (const auto& [id, disk] : target.disks) {
+          if (!disk.record.has_parent()) RestartFlattensOfDescendants(target, id);
+        }
       });
     default:
       return Mutation();

@@ -1,5 +1,7 @@
 // A flatten beside a recovery of the parent, changes of owner and damage.
 
+#include <array>
+
 #include "simulation/cluster/backup_command.h"
 #include "simulation/scenarios/clone_scenario.h"
 #include "simulation/scenarios/frame_editor.h"
@@ -110,12 +112,24 @@ class ParentRecoveryDuringUpgradeTest : public FlattenAfterRecoveryTest {
 
 TEST_F(ParentRecoveryDuringUpgradeTest, FlattenIsRefusedUntilTheUpgradeAndThenStartsAgain) {
   ASSERT_NO_FATAL_FAILURE(FlattenFirstStripes());
+  StorageNode& spare = *FindReplica("spare");
   ASSERT_NO_FATAL_FAILURE(RecoverParent());
   ASSERT_OK(Attach("clone"));
   const Content expected = ReadFirstStripe("clone");
   ASSERT_NE(expected, Content(kStripeSize));
   EXPECT_EQ(Flatten().code(), StatusCode::kFailedPrecondition);
   ASSERT_TRUE(ReadFirstStripe("clone") == expected);
+
+  for (StorageNode* node : {left_, &spare}) node->Wipe();
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    node->Kill();
+    node->SetMaxFeatureLevel(kMaxFeatureLevel);
+    node->Start();
+    simulation_.RunFor(5s);
+  }
+  ASSERT_EQ(cluster_.CallAdmin("get_status")->status().feature_level(), kMaxFeatureLevel);
+  ASSERT_OK(Flatten());
+  EXPECT_TRUE(ReadFirstStripe("clone") == expected);
 }
 
 class FlattenDuringUpgradeTest : public CloneTest {
@@ -155,6 +169,18 @@ class FlattenTest : public CloneTest {
     }
     StartFlatten("large");
   }
+
+  void ReadUntilTheFlattenEnds(size_t gateway_index) {
+    if (command_.GetTaskCount() == 0) return;
+    GetGateway(gateway_index)
+        .SubmitRequest("large", kReadFirstBlock, [this, gateway_index](const Status& status) {
+          if (!status.ok()) return;
+          ++read_counts_[gateway_index];
+          ReadUntilTheFlattenEnds(gateway_index);
+        });
+  }
+
+  std::array<size_t, 2> read_counts_{};
 };
 
 TEST_F(FlattenTest, SharedDiskKeepsThePositionOfEachOwner) {
@@ -164,6 +190,13 @@ TEST_F(FlattenTest, SharedDiskKeepsThePositionOfEachOwner) {
     simulation_.RunFor(50ms);
   }
   ASSERT_OK(flatten_result_);
+}
+
+TEST_F(FlattenTest, SharedDiskAdvancesWhileBothGatewaysReadWithoutAPause) {
+  ASSERT_NO_FATAL_FAILURE(StartFlattenOfSharedClone());
+  for (const size_t gateway_index : {0, 1}) ReadUntilTheFlattenEnds(gateway_index);
+  ASSERT_OK(WaitForFlatten());
+  EXPECT_THAT(read_counts_, testing::Each(testing::Gt(3)));
 }
 
 // A successor of the gateway has such a fill if its view predates the end of the flatten.
