@@ -21,4 +21,4 @@ Ordering the connections by age was rejected: a client can also abandon a new co
 **Cost.** A client other than QEMU, `nbd-client` and `fio`, or any client over TCP, is disconnected when it writes bytes that another connection has requested, unless `nbd_multi_conn` is set. `nbdcopy` writes on one connection.
 Opening a shared disk changes its owner. A connection beside others uses up to 512 KiB more. The gateway's unit no longer hides other users' processes. The handover format is 2, so a return to 0.6.0 needs a restart.
 
-**Tests.** `test_proxied_connections.py`, `AccessedRangesTest`.
+**Tests.** `test_proxied_connections.py`, `AccessedRangesTest`, `OverlapTest.WriteBehindAProxyDoesNotFollowTheWriteThatOvertookIt`.

@@ -13,12 +13,10 @@
 #include "metadata/recovery/ring_rebuilder.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
+#include "protocol/unseen_changes.h"
 
 namespace petal {
 namespace {
-
-// Skips the generations and layers that the former group may have told only to gateways.
-constexpr uint32_t kUnseenChangeCount = 1024;
 
 // For a disk whose stores ran a release that kept no records.
 StatusOr<pb::DiskRecord> MakeUnknownRecord(DiskId id, const DiskEvidence& evidence,

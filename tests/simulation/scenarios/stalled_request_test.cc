@@ -29,6 +29,11 @@ class ClosableRequester final : public Requester {
     return time < close_time ? State::kOpen : later_state;
   }
 
+  bool MayFollowOtherConnections(uint64_t /*offset*/, uint64_t /*length*/) const override {
+    return !is_behind_proxy;
+  }
+
+  bool is_behind_proxy = false;
   Time close_time = Time::max();
   State later_state = State::kClosed;
 };
@@ -67,6 +72,8 @@ class StalledRequestTest : public Scenario {
   }
 
   void CloseRequester() { requester_.close_time = GetGateway(0).GetProcess().GetTime(); }
+
+  void HideRequesterBehindProxy() { requester_.is_behind_proxy = true; }
 
   void SilenceRequester() {
     CloseRequester();
@@ -187,6 +194,17 @@ TEST_F(OverlapTest, AbandonedWriteDoesNotFollowTheWriteThatOvertookIt) {
   simulation_.RunFor(5s);
   const Result result = StartUnrecordedTrim(2 * kBlockSize);
   CloseRequester();
+  ASSERT_OK(RunRequest(kWriteBlock));
+  StartServers();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(OverlapTest, WriteBehindAProxyDoesNotFollowTheWriteThatOvertookIt) {
+  KillSecondSegment();
+  simulation_.RunFor(5s);
+  const Result result = StartUnrecordedTrim(2 * kBlockSize);
+  HideRequesterBehindProxy();
   ASSERT_OK(RunRequest(kWriteBlock));
   StartServers();
   EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
