@@ -1,11 +1,13 @@
-# operator-3: a removed device that returns with missing writes is erased (open)
+# operator-3: a removed device that returned with missing writes was erased
 
 **Found by** an independent tester (a model) of the operator's tools.
 
-**Symptom.** After a wrong `server trust` of an old image, its peer's device is removed, and later returns. Its later writes are deleted, and `writes_missing` is not reported.
+**Symptom.** After a wrong `server trust` of an old image, its peer's device was removed, and later returned. Its later writes were deleted, and `writes_missing` was not reported.
 
-**Cause.** By reading, `GlobalState::RemoveStore` drops the store's `absent_replicas`.
+**Cause.** `GlobalState::RemoveStore` dropped the generation ends with which the device would have compared its replicas.
 
-**Tried.** No fix yet.
+**Fix.** From feature level 4, the state keeps them under the UUID of a device that may return, and gives them to its new record. Those of deleted disks are dropped at the next removal.
 
-**Test.** The expected failure `RemovalBugTest.KnownBugRemovedDeviceReturnsWithUnreportedWrites`.
+**Cost.** About 20 bytes of global state for each replica that was offline at the end of a generation, on a removed device that never returns.
+
+**Test.** `RemovedDeviceConflictTest`.

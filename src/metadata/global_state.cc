@@ -236,9 +236,16 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   const pb::StoreRecord& record = stores.at(id).record;
   earlier_repair_bytes += record.repair_bytes();
   former_stores[record.uuid()] = may_return;
+  std::vector<pb::AbsentReplica> former_entries;
   for (const SegmentId segment : absent_replicas.ListSegments(id)) {
+    // Without them, it would delete writes that their segments lack when it returns.
+    if (may_return && feature_level >= kFeatureLevelV07)
+      former_entries.push_back(*absent_replicas.FindEntry(id, segment));
     absent_replicas.RemoveEntry(id, segment);
   }
+  absent_replicas.SetFormerEntries(record.uuid(), std::move(former_entries));
+  absent_replicas.RemoveFormerEntries(
+      [this](SegmentId segment) { return FindSegment(segment) == nullptr; });
   store_ids.erase(record.uuid());
   store_boots.erase(id);
   server_stores.at(record.server()).erase(id);

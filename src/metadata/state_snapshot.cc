@@ -198,6 +198,8 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers) {
     pb::Snapshot::FormerStore& former = *snapshot.add_former_stores();
     former.set_uuid(uuid);
     former.set_may_return(may_return);
+    for (pb::AbsentReplica& entry : state.absent_replicas.GetFormerEntries(uuid))
+      *former.add_absent_replicas() = std::move(entry);
   }
   snapshot.mutable_idempotency_keys()->Add(state.idempotency_keys.begin(),
                                            state.idempotency_keys.end());
@@ -264,6 +266,8 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers) 
   }
   for (const pb::Snapshot::FormerStore& former : snapshot.former_stores()) {
     state.former_stores[former.uuid()] = former.may_return();
+    state.absent_replicas.SetFormerEntries(
+        former.uuid(), {former.absent_replicas().begin(), former.absent_replicas().end()});
   }
   state.idempotency_keys.assign(snapshot.idempotency_keys().begin(),
                                 snapshot.idempotency_keys().end());

@@ -1,18 +1,17 @@
-// An expected failure of a device's removal. The test fails once its bug is fixed.
-
-#include <gtest/gtest-spi.h>
+// A removed device that returns with writes which its disk lacks keeps and reports them.
 
 #include "simulation/scenarios/problem_scenario.h"
 
 namespace petal {
 namespace {
 
-class RemovalBugTest : public ProblemScenario {
+class RemovedDeviceConflictTest : public ProblemScenario {
  protected:
-  RemovalBugTest() : ProblemScenario({.cluster = {.timing = {.expulsion_timeout = 20s}}}) {}
+  RemovedDeviceConflictTest()
+      : ProblemScenario({.cluster = {.timing = {.expulsion_timeout = 20s}}}) {}
 };
 
-TEST_F(RemovalBugTest, KnownBugRemovedDeviceReturnsWithUnreportedWrites) {
+TEST_F(RemovedDeviceConflictTest, ReturningDeviceReportsItsWrites) {
   // Without a leader, no heartbeat records the writes that the image lacks.
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
   const StorageNode::Image old_image = right_->SaveImage();
@@ -38,7 +37,8 @@ TEST_F(RemovalBugTest, KnownBugRemovedDeviceReturnsWithUnreportedWrites) {
   const pb::ClusterStatus status = GetClusterStatus();
   const int64_t conflict_count =
       std::ranges::count(status.problem_details(), "writes_missing", &pb::ProblemInfo::kind);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(conflict_count, 0), "conflict_count");
+  EXPECT_GT(conflict_count, 0);
+  EXPECT_NE(GetProgress(*left_).acknowledged, Version());
 }
 
 }  // namespace
