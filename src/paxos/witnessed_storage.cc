@@ -10,10 +10,10 @@
 namespace petal::paxos {
 namespace {
 
-// Returns an empty history if `member_state` is malformed, which LogStore::Recover reports.
-VoteHistory ParseHistory(const std::string& member_state) {
+// Returns an empty state if `member_state` is malformed, which LogStore::Recover reports.
+MemberState ParseMemberState(const std::string& member_state) {
   MemberState state;
-  return state.ParseFromString(member_state) ? state.history() : VoteHistory();
+  return state.ParseFromString(member_state) ? state : MemberState();
 }
 
 // The member state identifies a commit, because it holds the boot nonce and the vote count.
@@ -26,10 +26,11 @@ class WitnessedStorage final : public Storage {
   StatusOr<StorageImage> Load() override {
     PETAL_ASSIGN_OR_RETURN(StorageImage image, storage_->Load());
     const uint64_t checksum = ComputeChecksum(image.member_state);
-    const VoteHistory history = ParseHistory(image.member_state);
+    const MemberState state = ParseMemberState(image.member_state);
+    const VoteHistory& history = state.history();
     if (checksum == witness_->durable_checksum || checksum == witness_->pending_checksum) {
       image.is_latest = true;
-      RecordDurableCommit(checksum, history);
+      RecordDurableCommit(checksum, state);
     } else if (witness_->durable_checksum != 0 && !HasLaterBoot(history) &&
                !IsUnusedIdentity(history)) {
       image.is_latest = false;
@@ -39,10 +40,10 @@ class WitnessedStorage final : public Storage {
 
   void Commit(StorageBatch batch, Callback on_durable) override {
     witness_->pending_checksum = ComputeChecksum(batch.member_state);
-    VoteHistory history = ParseHistory(batch.member_state);
-    storage_->Commit(std::move(batch), [this, history = std::move(history),
+    MemberState state = ParseMemberState(batch.member_state);
+    storage_->Commit(std::move(batch), [this, state = std::move(state),
                                         on_durable = std::move(on_durable)]() mutable {
-      RecordDurableCommit(witness_->pending_checksum, history);
+      RecordDurableCommit(witness_->pending_checksum, state);
       on_durable();
     });
   }
@@ -52,13 +53,18 @@ class WitnessedStorage final : public Storage {
   }
 
  private:
-  void RecordDurableCommit(uint64_t checksum, const VoteHistory& history) {
+  void RecordDurableCommit(uint64_t checksum, const MemberState& state) {
+    const VoteHistory& history = state.history();
     history_->checksum = 0;
-    if (history_->member_id != history.member_id()) history_->boot_count = history_->vote_count = 0;
-    history_->member_id = history.member_id();
     // The commits of a refuted image must not let a second, newer image pass.
-    history_->boot_count = std::max<uint64_t>(history_->boot_count, history.boot_count());
-    history_->vote_count = std::max<uint64_t>(history_->vote_count, history.vote_count());
+    if (history_->member_id != history.member_id() && !state.doubt().is_old_image()) {
+      history_->boot_count = history_->vote_count = 0;
+      history_->member_id = history.member_id();
+    }
+    if (history_->member_id == history.member_id()) {
+      history_->boot_count = std::max<uint64_t>(history_->boot_count, history.boot_count());
+      history_->vote_count = std::max<uint64_t>(history_->vote_count, history.vote_count());
+    }
     history_->checksum = checksum;
     witness_->durable_checksum = checksum;
   }

@@ -5,7 +5,8 @@
 namespace petal {
 namespace {
 
-class SecondImageTest : public Scenario {
+// The parameter is whether every member gets a new identity after the backups.
+class SecondImageTest : public Scenario, public testing::WithParamInterface<bool> {
  protected:
   struct Backup {
     std::vector<MetadataNode::Image> metadata_images;
@@ -32,6 +33,15 @@ class SecondImageTest : public Scenario {
     return backup;
   }
 
+  void ReplaceIdentities() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      node.Kill();
+      node.Wipe();
+      node.Start();
+      simulation_.RunFor(5s);
+    }
+  }
+
   // Only the machines of the metadata servers keep their memory.
   void RestoreBackup(const Backup& backup) {
     StopAllNodes();
@@ -47,7 +57,9 @@ class SecondImageTest : public Scenario {
   }
 };
 
-TEST_F(SecondImageTest, RefutedImageDoesNotLowerTheWitnessOfANewerOne) {
+INSTANTIATE_TEST_SUITE_P(Identities, SecondImageTest, testing::Bool());
+
+TEST_P(SecondImageTest, RefutedImageDoesNotLowerTheWitnessOfANewerOne) {
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   std::vector<Backup> backups;
   for (int count = 1; count <= 5; ++count) {
@@ -57,6 +69,7 @@ TEST_F(SecondImageTest, RefutedImageDoesNotLowerTheWitnessOfANewerOne) {
                                    fmt::format("name: 'disk' iops: {}", 1000 * count + index)));
     }
   }
+  if (GetParam()) ReplaceIdentities();
   for (const Backup* backup : {&backups.front(), &backups.back()}) {
     RestoreBackup(*backup);
     const Status status = cluster_.CallAdmin("list_disks").status();
