@@ -37,18 +37,34 @@ After any restart, commands wait for about one heartbeat.
 **Tests.** The three `StateProofTest` cases with `AnotherMachine` or `KilledProcesses` in their names, `KilledLibraryClientIsNotAwaited`,
 `StatusNamesAMissingOwner` and `TwoServerProofTest`.
 
-**Still open.** Of two storage servers, one is down while an operator trusts the moved member. The copy then writes, on the other server, a disk
-that was detached or belonged to a library client. If that server and every other node that knows of it fail or reboot, the original proves its state with the first server
-and serves old data, until one of them returns. The test is `KnownBugTrustOnAnotherMachineLeavesNoWitness`.
+## A trusted copy
 
-No returning node has a trace, so this equals the restart without one server that [must need no operator](../../docs/promises.md).
-Requiring both storage servers would break that promise for a sole member, and refusing the trust would leave a lost server without a remedy.
-Erase the original directory of a member that has moved.
+Of two storage servers, one is down while an operator trusts the moved member. The copy then writes, on the other server, a disk that was detached. That server and every other node that knows of it fail or reboot.
+The original proved its state with the first server, and served old data. No returning node has a trace, so this equals a restart without that server.
 
-The same tester found two waits that this fix has added:
+For a group, that restart also lacks a member, and no promise covers it. It now waits, so a group with two storage servers needs both, or every member, after a member's restart (`OriginalOfATrustedCopyWaitsForAWitness`).
+**Cost:** `KnownBugKilledProcessesWaitForOneServerOfTwoRoles`; running guests continue.
 
-- A sole member's process restarts, and only one of three or more storage servers is up. It bypasses no server, even for a running owner, until two have recorded its term.
-  Exempting a matched member was considered, but an image of an earlier clean stop would then pass without the only server that has the writes.
-  The member would have to remember whether a start since that stop is recorded. The test is `KnownBugRunningOwnerWaitsForASecondStorageServer`.
+For a sole member it [must need no operator](../../docs/promises.md#old-images), so the bug is **still open** there: `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeWithoutOneServerOfEachRole` end with the same running nodes.
+Refusing the trust would leave a lost server without a remedy. Erase the original directory of a member that has moved.
+
+## The waits of a restarted sole member
+
+Two are removed:
+
+- With two storage servers, a matched sole member registers a restarted gateway whose machine has not rebooted, before any storage server. A copy can have moved that gateway's disks only after a proof,
+  which both servers have recorded, so the first one to register halts the original (`RestartedGatewayRegistersBeforeAnyStorageServer`, `StoreRefutesTheOriginalAfterTheGatewayHasRegistered`).
+- A rolled-back device counts for a matched leader if its host remembers its last update, and no gateway has shown it a later epoch (`HostsOfRolledBackStoresProveAMatchedMember`, `HostOfARolledBackStoreRevealsABypassByACopy`).
+  The second condition has no test.
+
+Two cannot be removed safely:
+
+- One of two storage servers is missing, or has a hung drive, and the gateway's machine has rebooted. A rebooted member bypasses a dead server for a running guest, and it cannot tell itself from a copy.
+  After such a bypass by a copy, the original and the bypassed server have exactly the bytes of this case. Serving here would require stalling that guest instead, which is worse. The cases of W73 meet this wait.
+- Only one of three or more storage servers is up, and the owner runs (`KnownBugRunningOwnerWaitsForASecondStorageServer`). A copy may have been proven by the other two, while that owner and server were cut off, and may have given
+  the disk to another gateway. The original, the owner and the server are then in the same state as after a plain crash, and a bypass would serve old data. No promise covers two missing servers, so both wait.
+
+Another wait concerned every group:
+
 - A gateway started more than 16 times while it could not register. Its instance lock then no longer listed the registered instance, so it counted as rebooted.
   That is fixed, at no cost: the lock marks the last registered instance, and keeps it. The test is `test_gateway_restart_loop_keeps_the_proof`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "client/clock_monitor.h"
 #include "client/export_table.h"
 #include "client/routing/gateway_proxy.h"
 #include "client/routing/standby_connector.h"
@@ -183,6 +184,7 @@ class ClientNode final : public Client,
     registration.mutable_last_update()->set_term_id(last_update_.term_id);
     if (sessions_.GetHighestEpoch() == 0)
       registration.set_installation_id(last_update_.installation_id);
+    registration.set_update_installation_id(last_update_.installation_id);
     registration.set_was_refused(leader_.WasRefused());
     const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
@@ -282,7 +284,8 @@ class ClientNode final : public Client,
     }
     if (request.has_relay_call())
       return proxy_.ForwardCall(request.relay_call(), std::move(responder));
-    if (request.has_list_owned_segments()) return responder.Send(sessions_.ListOwnedSegments());
+    if (request.has_list_owned_segments())
+      return responder.Send(sessions_.ListOwnedSegments(request.list_owned_segments()));
     if (request.has_seal_owned_segments())
       responder.Send(sessions_.SealSegments(request.seal_owned_segments()));
   }
@@ -304,6 +307,11 @@ class ClientNode final : public Client,
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
+    if (request.has_clock_report()) {
+      if (clock_monitor_.DetectLag(channel.GetPeer().name(), request.clock_report()))
+        sessions_.VoidLeases();
+      return;
+    }
     if (request.has_watch_server())
       return leader_.GetAnnouncementForwarder().HandleRequest(channel, request);
     Responder responder(channel, request);
@@ -366,6 +374,7 @@ class ClientNode final : public Client,
   SessionTable sessions_{context_, leader_, options_, last_update_};
   StandbyConnector standby_connector_{context_, leader_, sessions_.GetSessions(),
                                       options_.known_servers.get()};
+  ClockMonitor clock_monitor_{node_};
   ExportTable exports_{context_};
   std::vector<Callback> ready_callbacks_;
   // True from a registration until its first update.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -160,14 +161,21 @@ Segment* SessionTable::FindSegment(SegmentId id) {
   return session == sessions_.end() ? nullptr : session->second.FindSegment(id.index);
 }
 
-pb::Response SessionTable::ListOwnedSegments() {
+pb::Response SessionTable::ListOwnedSegments(const pb::ListOwnedSegments& page) {
   pb::Response response;
-  for (auto& [id, session] : sessions_) {
+  for (auto entry = sessions_.lower_bound(page.first_disk()); entry != sessions_.end(); ++entry) {
+    auto& [id, session] = *entry;
+    if (page.max_segment_count() != 0 &&
+        std::cmp_greater_equal(response.owned_segments().segments_size(),
+                               page.max_segment_count())) {
+      response.set_next_owned_disk(id);
+      break;
+    }
     for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
       session.FindSegment(index)->ReportOwnership(*response.mutable_owned_segments());
     }
   }
-  if (options_.watermark_store) {
+  if (options_.watermark_store && page.first_disk() == 0) {
     options_.watermark_store->AddRetainedWatermarks(options_.shard_index, options_.shard_count,
                                                     response);
   }
@@ -214,6 +222,13 @@ void SessionTable::SendGrant(const SegmentView& view, StoreId store, const std::
   if (grant.empty() || entry == nullptr) return;
   if (const auto& channel = context_.GetLink(view.GetAddress(*entry)).GetChannel()) {
     channel->SendFrame(FrameType::kRequest, AsBytes(grant));
+  }
+}
+
+void SessionTable::VoidLeases() {
+  for (auto& [id, session] : sessions_) {
+    for (uint32_t index = 0; index < session.GetSegmentCount(); ++index)
+      session.FindSegment(index)->VoidLease();
   }
 }
 

@@ -38,12 +38,14 @@ class SessionTable {
   // The result points into `update`. Call it after ApplySegmentViews.
   DiskViews ListChangedViews(const pb::MapUpdate& update) const;
 
-  pb::Response ListOwnedSegments();
+  pb::Response ListOwnedSegments(const pb::ListOwnedSegments& page);
   pb::Response SealSegments(const pb::Seal& seal);
 
   void HandleReply(const IoReply& reply, ByteSpan payload);
   // See SecondServerWatch::Delegate.
   void CompleteHeldWrites();
+  // Makes reads wait for new leases.
+  void VoidLeases();
 
  private:
   WatermarkArray CreateWatermarks(DiskId disk, uint32_t segment_count);

@@ -100,15 +100,18 @@ bool WriteSet::AdmitAcknowledgement() const {
   return server == nullptr || context_.GetSecondServerWatch().AdmitSoleCopy(*server);
 }
 
+void WriteSet::VoidLease() { void_lease_end_ = context_.GetLoop().GetTime() + GetLeasePeriod(); }
+
 bool WriteSet::HasLease() const {
-  const Time now = context_.GetLoop().GetTime();
-  return IsActive() && std::all_of(members_.begin(), members_.end(),
-                                   [&](const Member& member) { return member.lease_expiry > now; });
+  const Time min_expiry = std::max(context_.GetLoop().GetTime(), GetVoidLeaseEnd());
+  return IsActive() && std::all_of(members_.begin(), members_.end(), [&](const Member& member) {
+           return member.lease_expiry > min_expiry;
+         });
 }
 
 bool WriteSet::RenewLease(Duration margin) {
   if (!IsOwned()) return true;
-  const Time deadline = context_.GetLoop().GetTime() + margin;
+  const Time deadline = std::max(context_.GetLoop().GetTime() + margin, GetVoidLeaseEnd());
   bool has_sent_all = true;
   for (Member& member : members_) {
     if (member.is_renewing || (member.has_accepted && member.lease_expiry > deadline)) continue;

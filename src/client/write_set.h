@@ -113,6 +113,10 @@ class WriteSet {
   bool IsViewAccepted() const { return std::ranges::all_of(members_, &Member::has_accepted); }
   // No other gateway can have written while this holds.
   bool HasLease() const;
+  // Voids every grant that has been requested so far.
+  void VoidLease();
+  // The latest expiry of such a grant.
+  Time GetVoidLeaseEnd() const { return void_lease_end_; }
   // Contacts the members that have not accepted the epoch or whose lease ends within `margin`.
   // Returns false if a link is down.
   bool RenewLease(Duration margin);
@@ -143,6 +147,7 @@ class WriteSet {
   const std::string* FindSoleServer() const;
 
   ClientContext& context_;
+  Time void_lease_end_ = Time::min();
   SegmentView view_;
   Generation generation_ = 0;
   Time handover_time_;

@@ -26,6 +26,9 @@ namespace {
 constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
 constexpr char kFinalWatermarksFileName[] = "final-watermarks";
+constexpr char kLastUpdateFileName[] = "last-update";
+// A copy of that file, which names the installation of the final watermarks after a reboot.
+constexpr char kFinalUpdateFileName[] = "final-update";
 
 // What the threads of one gateway daemon share. It outlives them.
 struct GatewayDaemon {
@@ -90,6 +93,16 @@ Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
   return absl::OkStatus();
 }
 
+Status SaveFinalWitness(const GatewayDaemon& daemon) {
+  const GatewayConfig& config = daemon.config;
+  PETAL_RETURN_IF_ERROR(
+      daemon.watermarks->SaveFinalArrays(config.state_directory / kFinalWatermarksFileName));
+  const std::string position =
+      ReadFile(config.runtime_directory / kLastUpdateFileName).value_or("");
+  return position.empty() ? absl::OkStatus()
+                          : WriteFile(config.state_directory / kFinalUpdateFileName, position);
+}
+
 Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   const GatewayConfig& config = daemon.config;
   GatewayOptions& options = daemon.options;
@@ -98,7 +111,12 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   options.client.known_servers = OpenServerAddressCache(config.state_directory);
   const auto last_update = std::make_shared<LastUpdateFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
-                         last_update->Open(config.runtime_directory / "last-update"));
+                         last_update->Open(config.runtime_directory / kLastUpdateFileName));
+  if (options.client.earlier_update.installation_id == 0) {
+    PETAL_ASSIGN_OR_RETURN(const UpdatePosition position,
+                           LastUpdateFile().Open(config.state_directory / kFinalUpdateFileName));
+    options.client.earlier_update.installation_id = position.installation_id;
+  }
   options.client.save_update_position =
       [last_update, directory = config.runtime_directory, instance_id = options.client.instance_id,
        once = std::make_shared<std::once_flag>()](const UpdatePosition& position) {
@@ -179,10 +197,7 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   return DaemonServices{
       std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
       config.uses_socket_workers ? StreamBalancer::ChooseWorkerCount(thread_count) : 0,
-      daemon->handover, [daemon] {
-        return daemon->watermarks->SaveFinalArrays(daemon->config.state_directory /
-                                                   kFinalWatermarksFileName);
-      }};
+      daemon->handover, [daemon] { return SaveFinalWitness(*daemon); }};
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "protocol/leader_link.h"
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
+#include "storage/clock_reporter.h"
 #include "storage/device_changer.h"
 #include "storage/gateway_connection.h"
 #include "storage/peer_prober.h"
@@ -232,7 +233,8 @@ class StorageNode final : public StorageServer,
 
   void ApplyRegistration(LocalStore& store, const pb::ServerRegistration::Store& result,
                          uint64_t installation_id) {
-    store.GetProperties().SetRegistration(result.id(), result.incarnation());
+    store.GetProperties().SetRegistration(result.id(), result.incarnation(),
+                                          result.is_rolled_back());
     store.GetProperties().SetInstallationId(installation_id);
     if (result.id() != 0) return device_changer_.HandleRegistration(store, absl::OkStatus());
     const std::string removal = "was removed from the cluster; format it to use it again";
@@ -303,6 +305,7 @@ class StorageNode final : public StorageServer,
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
+        AddClockReports(node_, handlers);
         handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
         handlers.on_tunnel = std::bind_front(&StorageNode::ConnectForGateway, this);
         return handlers;

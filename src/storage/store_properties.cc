@@ -10,6 +10,12 @@ namespace {
 constexpr int kMaxBootCount = 56;
 // The limit of BlockStore::SetProperties.
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
+// Set in the counter of StorageDevice::host_update while the store knows of a later epoch.
+constexpr uint64_t kLaterEpochFlag = uint64_t{1} << 63;
+
+Epoch GetUpdateEpoch(const HostCounter& host_update) {
+  return host_update.GetCommitCounter() & ~kLaterEpochFlag;
+}
 
 // `counter` may be of an earlier boot than the last, if the device has run on another machine
 // since.
@@ -31,7 +37,7 @@ bool LacksBootOfHost(const StorageDevice& device, const pb::StoreProperties& pro
   const HostCounter* counter = device.store->GetHostCounter();
   return counter != nullptr && counter->GetBootId() != 0 && device.host_update != nullptr &&
          std::ranges::count(properties.boots(), counter->GetBootId(), &pb::Boot::id) == 0 &&
-         properties.highest_epoch() < device.host_update->GetCommitCounter();
+         properties.highest_epoch() < GetUpdateEpoch(*device.host_update);
 }
 
 }  // namespace
@@ -92,22 +98,27 @@ pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
   boot.set_installation_id(message_.installation_id());
   boot.set_highest_epoch(message_.highest_epoch());
   *boot.mutable_last_update() = message_.last_update();
+  boot.set_rollback_incarnation(message_.rollback_incarnation());
   boot.set_boot_id(message_.boots().rbegin()->id());
   boot.mutable_earlier_boots()->Add(message_.boots().begin(), message_.boots().end() - 1);
   if (IsRolledBack() && device_.host_update != nullptr && device_.host_update->GetBootId() != 0) {
-    boot.mutable_host_last_update()->set_epoch(device_.host_update->GetCommitCounter());
+    boot.mutable_host_last_update()->set_epoch(GetUpdateEpoch(*device_.host_update));
     boot.mutable_host_last_update()->set_term_id(device_.host_update->GetBootId());
+    boot.set_is_host_update_latest((device_.host_update->GetCommitCounter() & kLaterEpochFlag) ==
+                                   0);
   }
   return boot;
 }
 
-void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
+void StoreProperties::SetRegistration(StoreId id, Epoch incarnation, bool is_refuted_by_leader) {
   const pb::Boot& boot = *message_.boots().rbegin();
   if ((id == id_ && incarnation == incarnation_) || boot.integrity() == pb::Boot::COMPLETE) return;
   id_ = id;
   incarnation_ = incarnation;
   GetRecoveryHints().set_incarnation(incarnation);
   const bool was_rolled_back = IsRolledBack();
+  if (id != 0 && (was_rolled_back || is_refuted_by_leader))
+    message_.set_rollback_incarnation(incarnation);
   message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
   if (was_rolled_back) StartHostCounter();
   message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
@@ -140,7 +151,8 @@ void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_sto
   if (HostCounter* host_update = device_.host_update) {
     if (host_update->GetBootId() != update.term_id())
       host_update->BeginBoot(update.term_id(), update.epoch());
-    host_update->SetCommitCounter(update.epoch());
+    const bool has_later_epoch = message_.highest_epoch() > update.epoch();
+    host_update->SetCommitCounter(update.epoch() | (has_later_epoch ? kLaterEpochFlag : 0));
   }
   // A recovery takes a term that no device has recorded for a sign of old images.
   const bool is_new_term = message_.last_update().term_id() != update.term_id();
@@ -155,6 +167,9 @@ void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_sto
 }
 
 void StoreProperties::RaiseHighestEpoch(Epoch epoch) {
+  if (HostCounter* host_update = device_.host_update;
+      host_update != nullptr && epoch > GetUpdateEpoch(*host_update))
+    host_update->SetCommitCounter(host_update->GetCommitCounter() | kLaterEpochFlag);
   if (epoch <= message_.highest_epoch()) return;
   message_.set_highest_epoch(epoch);
   Save();

@@ -27,7 +27,7 @@ class StoreProperties {
   void StartHostCounter();
   pb::RegisterServer::Store DescribeBoot() const;
   // Does nothing after EndBoot.
-  void SetRegistration(StoreId id, Epoch incarnation);
+  void SetRegistration(StoreId id, Epoch incarnation, bool is_refuted_by_leader = false);
   // Ends the incarnation for good, and marks the boot as complete. Any image with that mark holds
   // every write of the boot.
   void EndBoot();

@@ -35,8 +35,8 @@ Status CheckNoHistoryIsLost(const GlobalState& state, const SurveyedStores& stor
   };
 
   std::vector<std::string> witnesses;
-  // Stores that have kept running can lack the very last change. An old image that has registered
-  // with restored metadata servers no longer counts as restarted, but it lacks a term.
+  // Stores that have kept running can lack the very last change. An old image that restored
+  // metadata servers have readmitted no longer counts as restarted, but it lacks a term.
   const pb::EpochStamp& change = host_position.stamp();
   if (HasInstallation(stores, host_position.installation_id()) && is_comparable(change) &&
       (!term_ends.contains(change.term_id()) ||
@@ -45,8 +45,8 @@ Status CheckNoHistoryIsLost(const GlobalState& state, const SurveyedStores& stor
   }
   // The epoch of a gateway's update can be that of a command which concerns no store.
   for (const auto& [name, position] : gateway_positions) {
-    if ((position.installation_id() == 0 || HasInstallation(stores, position.installation_id())) &&
-        is_comparable(position.stamp()) && !term_ends.contains(position.stamp().term_id())) {
+    if (HasInstallation(stores, position.installation_id()) && is_comparable(position.stamp()) &&
+        !term_ends.contains(position.stamp().term_id())) {
       witnesses.push_back(name);
     }
   }

@@ -127,9 +127,10 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
 // disk's creation, and any gateway may have attached the disk since. `state` was rebuilt from
 // `stale_state` and `stores`.
 std::set<std::string> ListWitnessGateways(const GlobalState& stale_state, const GlobalState& state,
-                                          const SurveyedStores& stores) {
-  std::set<std::string> gateways;
-  if (!HasRestartedStore(stores) || state.disks.empty()) return gateways;
+                                          const SurveyedStores& stores,
+                                          std::set<std::string> running_gateways) {
+  if (!HasRestartedStore(stores)) return {};
+  std::set<std::string> gateways = std::move(running_gateways);
   for (const auto& [name, gateway] : stale_state.gateways) {
     if (!gateway.uri_template().empty()) gateways.insert(name);
   }
@@ -241,7 +242,8 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
   PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(copy, stores));
   if (!options.accepts_data_loss) {
-    const std::set<std::string> gateways = ListWitnessGateways(state, copy, stores);
+    const std::set<std::string> gateways =
+        ListWitnessGateways(state, copy, stores, survey.ListRunningGateways());
     const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
     PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
     PETAL_CO_RETURN_IF_ERROR(

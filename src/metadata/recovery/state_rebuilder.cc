@@ -42,6 +42,7 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
     record.set_id(is_free ? former_id : ++state.last_store_id);
     record.set_server(EnsureServer(state, store.server));
     record.set_uuid(description.uuid());
+    state.absent_replicas.RestoreFormerEntries(description.uuid(), record.id());
   }
   record.set_label(description.label());
   record.set_address(store.server.address());
@@ -173,16 +174,11 @@ bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
          .config = replica.has_config() ? std::optional(Decode(replica.config())) : std::nullopt,
          .server = state.stores.at(store).record.server(),
          .incarnation = surveyed.hints.incarnation(),
+         .is_admitted = surveyed.IsAdmitted(replica),
          .generation_ends = std::move(generation_ends),
          .absent_peers = std::move(absent_peers[Decode(replica.segment())])});
   }
   return has_added_all;
-}
-
-// Returns whether its server has kept running since a leader admitted it to the write set.
-bool IsAdmitted(const StoredReplica& replica) {
-  const ReplicaEntry* entry = replica.config ? replica.config->FindReplica(replica.store) : nullptr;
-  return entry != nullptr && entry->incarnation >= replica.incarnation;
 }
 
 // Only the lost state knew whether a clean stop was a store's last, and whether its earlier
@@ -192,7 +188,7 @@ void MarkSoleMembersUnproven(GlobalState& state, const std::vector<StoredReplica
     const auto is_peer = [&](const StoredReplica& other) {
       return &other != &replica && other.progress.last >= replica.progress.acknowledged;
     };
-    if (IsAdmitted(replica) || std::ranges::any_of(replicas, is_peer)) continue;
+    if (replica.is_admitted || std::ranges::any_of(replicas, is_peer)) continue;
     pb::StoreRecord record = state.stores.at(replica.store).record;
     record.clear_intact_since();
     state.PutStore(record);

@@ -47,6 +47,21 @@ struct SurveyedStore {
     return fmt::format("device {} of {}", description.label(), server.name());
   }
 
+  // Returns whether its server has kept running since a leader admitted `replica` to the write set.
+  bool IsAdmitted(const pb::StoreInventory::Replica& replica) const {
+    return replica.is_admitted() ||
+           std::ranges::any_of(replica.config().replicas(), [this](const auto& entry) {
+             return entry.store() == hints.store_id() && entry.incarnation() >= hints.incarnation();
+           });
+  }
+
+  // Returns whether it may have restarted since a leader admitted one of its replicas.
+  bool MayHaveRestarted() const {
+    return !description.earlier_boots().empty() ||
+           !std::ranges::all_of(inventory.replicas(),
+                                [this](const auto& replica) { return IsAdmitted(replica); });
+  }
+
   std::set<DiskId> ListStoredDisks() const {
     std::set<DiskId> ids;
     for (const auto& replica : inventory.replicas()) ids.insert(replica.segment().disk());
@@ -65,8 +80,8 @@ inline bool HasInstallation(const SurveyedStores& stores, uint64_t installation_
 
 // Returns whether any of `stores` can be an old image.
 inline bool HasRestartedStore(const SurveyedStores& stores) {
-  return std::ranges::any_of(
-      stores, [](const auto& entry) { return !entry.second.description.earlier_boots().empty(); });
+  return std::ranges::any_of(stores,
+                             [](const auto& entry) { return entry.second.MayHaveRestarted(); });
 }
 
 // What the owner with the highest generation, or its next process, has reported of each segment.

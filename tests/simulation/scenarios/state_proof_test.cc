@@ -74,11 +74,12 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     ReturnToFirstMachine(first_machine);
   }
 
-  // Kills metadata-0 and metadata-2, and starts a copy of metadata-0 on another machine. Returns
+  // Kills every member but metadata-1, and starts a copy of metadata-0 on another machine. Returns
   // the storage of the first machine.
   SimulatedPaxosStorage MoveToAnotherMachine() {
-    GetMetadata(0).Kill();
-    GetMetadata(2).Kill();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (node.GetName() != "metadata-1") node.Kill();
+    }
     SimulatedPaxosStorage first_machine = GetMetadata(0).GetStorage();
     GetMetadata(0).PowerOff();
     GetMetadata(0).Start();
@@ -96,7 +97,7 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
   void RestartWithoutOneServerOfEachRole() {
     for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
     for (SimulatedNode* node : cluster_.ListNodes()) {
-      if (node != &GetMetadata(1) && node != &GetStorage(1)) node->Start();
+      if (node->GetName() != "metadata-1" && node != &GetStorage(1)) node->Start();
     }
     simulation_.RunFor(10s);
   }
@@ -181,13 +182,6 @@ TEST_P(StateProofTest, RestartedOwnerRevealsAMemberThatHasRunOnAnotherMachine) {
   EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
 }
 
-TEST_P(StateProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
-  GetGateway(0).SetProvesExits(true);
-  RestartWithoutOneServerOfEachRole();
-  ASSERT_OK(ListDisks());
-  ASSERT_OK(ReadDisk());
-}
-
 TEST_P(StateProofTest, MembersThatReturnWithTheirLatestDataAreNoOldImages) {
   StopMetadata();
   std::vector<SimulatedPaxosStorage> first_machines;
@@ -203,28 +197,6 @@ TEST_P(StateProofTest, MembersThatReturnWithTheirLatestDataAreNoOldImages) {
   StartMetadata();
   ASSERT_OK(ListDisks());
   ASSERT_OK(ReadDisk());
-}
-
-TEST_P(StateProofTest, KilledLibraryClientIsNotAwaited) {
-  ASSERT_NE(AttachToLibraryClient(), nullptr);
-  GetGateway(0).SetProvesExits(true);
-  command_.Crash(CrashKind::kKill);
-  RestartWithoutOneServerOfEachRole();
-  ASSERT_OK(ListDisks());
-  ASSERT_OK(ReadDisk());
-}
-
-TEST_P(StateProofTest, StatusNamesAMissingOwner) {
-  GetGateway(0).SetProvesExits(true);
-  GetGateway(0).Kill();
-  StopMetadata();
-  GetStorage(1).Kill();
-  GetMetadata(0).Start();
-  GetMetadata(2).Start();
-  simulation_.RunFor(10s);
-  EXPECT_THAT(DescribeProblems(), HasSubstr("storage-1, or for gateway gateway-0, unless"));
-  GetGateway(0).Start();
-  ASSERT_OK(ListDisks());
 }
 
 TEST_P(StateProofTest, StoresProveAStateThatWasRecoveredFromAnUnprovenOne) {
@@ -340,6 +312,44 @@ TEST_P(StateProofTest, CommandNeedsASecondStorageServerOrEveryVoter) {
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000", 5s));
 }
 
+// Beside two storage servers, only a sole member can do without one of them after a restart.
+class MatchedProofTest : public StateProofTest {
+ protected:
+  MatchedProofTest() : StateProofTest(/*metadata_count=*/GetParam() == 2 ? 1 : 3) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, MatchedProofTest, ::testing::Values(2, 4));
+
+TEST_P(MatchedProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
+  GetGateway(0).SetProvesExits(true);
+  RestartWithoutOneServerOfEachRole();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(MatchedProofTest, KilledLibraryClientIsNotAwaited) {
+  ASSERT_NE(AttachToLibraryClient(), nullptr);
+  GetGateway(0).SetProvesExits(true);
+  command_.Crash(CrashKind::kKill);
+  RestartWithoutOneServerOfEachRole();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(MatchedProofTest, StatusNamesAMissingOwner) {
+  GetGateway(0).SetProvesExits(true);
+  GetGateway(0).Kill();
+  StopMetadata();
+  GetStorage(1).Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    if (node.GetName() != "metadata-1") node.Start();
+  }
+  simulation_.RunFor(10s);
+  EXPECT_THAT(DescribeProblems(), HasSubstr("storage-1, or for gateway gateway-0, unless"));
+  GetGateway(0).Start();
+  ASSERT_OK(ListDisks());
+}
+
 class TwoServerProofTest : public StateProofTest {};
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, TwoServerProofTest, ::testing::Values(2));
@@ -349,10 +359,21 @@ TEST_P(TwoServerProofTest, StoresRevealAProofOnAnotherMachine) {
   EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
 }
 
-TEST_P(TwoServerProofTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
+TEST_P(TwoServerProofTest, OriginalOfATrustedCopyWaitsForAWitness) {
   ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
+  EXPECT_FALSE(ListDisks().ok());
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(TwoServerProofTest, KnownBugKilledProcessesWaitForOneServerOfTwoRoles) {
+  GetGateway(0).SetProvesExits(true);
+  RestartWithoutOneServerOfEachRole();
   const bool is_answered = ListDisks().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
 }
 
 TEST_P(TwoServerProofTest, KnownBugHungDriveDelaysTheProof) {
@@ -407,6 +428,73 @@ class SoleMemberProofTest : public StateProofTest {
 };
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, SoleMemberProofTest, ::testing::Values(3));
+
+class SoleMemberOfTwoServersTest : public SoleMemberProofTest {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, SoleMemberOfTwoServersTest, ::testing::Values(2));
+
+TEST_P(SoleMemberOfTwoServersTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
+  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+TEST_P(SoleMemberOfTwoServersTest, RestartedGatewayRegistersBeforeAnyStorageServer) {
+  GetGateway(0).SetProvesExits(true);
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  GetMetadata(0).Start();
+  GetGateway(0).Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !GetGateway(0).ListDisks().empty(); }, 10s));
+  GetStorage(0).Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(SoleMemberOfTwoServersTest, StoreRefutesTheOriginalAfterTheGatewayHasRegistered) {
+  GetGateway(0).SetProvesExits(true);
+  GetGateway(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(ForceTakeover());
+  GetStorage(0).Kill();
+  ASSERT_OK(WriteDisk(/*gateway_index=*/1));
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  cluster_.GetAgreementChecker().ForgetChosenValues();
+  GetMetadata(0).GetStorage() = first_machine;
+  GetMetadata(0).Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  GetStorage(0).Start();
+  EXPECT_FALSE(ReadDisk().ok());
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(SoleMemberOfTwoServersTest, HostsOfRolledBackStoresProveAMatchedMember) {
+  GetMetadata(0).Kill();
+  const std::vector images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).PowerOff();
+  for (size_t index = 0; index < images.size(); ++index) {
+    GetStorage(index).Kill();
+    GetStorage(index).RestoreImage(images[index]);
+  }
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  EXPECT_FALSE(ReadDisk().ok());
+}
+
+TEST_P(SoleMemberOfTwoServersTest, HostOfARolledBackStoreRevealsABypassByACopy) {
+  const StorageNode::Image image = GetStorage(1).SaveImage();
+  GetStorage(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(WriteDisk());
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+  GetStorage(1).Kill();
+  GetStorage(1).RestoreImage(image);
+  ReturnToFirstMachine(first_machine);
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
 
 TEST_P(SoleMemberProofTest, RebootedMemberWaitsForEveryStorageServer) {
   CyclePower({&GetStorage(0)});

@@ -23,8 +23,12 @@ auto SummarizeDirectory(const GlobalState& state) {
   // A recovery waits for the gateways as witnesses, but for no library client.
   const auto gateway_count = std::ranges::count_if(
       state.gateways, [](const auto& entry) { return !entry.second.uri_template().empty(); });
-  return std::tuple(gateway_count, state.last_store_id, state.stores.size(), state.last_disk_id,
-                    state.disks.size(), state.revoked_serials.size(),
+  // A recovery counts a device as missing if its rollback is newer than the backup.
+  Epoch rollback_epoch = 0;
+  for (const auto& [id, boot] : state.store_boots)
+    rollback_epoch = std::max(rollback_epoch, boot.trusted_since);
+  return std::tuple(gateway_count, rollback_epoch, state.last_store_id, state.stores.size(),
+                    state.last_disk_id, state.disks.size(), state.revoked_serials.size(),
                     state.absent_replicas.GetConflicts().size());
 }
 

@@ -33,11 +33,6 @@ std::string ResolveMemberName(const LeaderContext& context, std::string name) {
   return name;
 }
 
-// Such a store may have lost the only record of a change that the state lacks.
-bool IsRefutedWhileUnproven(const GlobalState& state, const pb::StoreRecord& store) {
-  return state.unproven_epoch != 0 && store.trusted_since() >= state.unproven_epoch;
-}
-
 bool IsLibraryClient(const GlobalState& state, const std::string& name) {
   const auto gateway = state.gateways.find(name);
   return gateway != state.gateways.end() && gateway->second.uri_template().empty();
@@ -181,6 +176,23 @@ std::set<std::string> StateProof::ListMissingOwners(bool is_matched) const {
   return names;
 }
 
+bool StateProof::MayHaveForgottenChange(const pb::StoreRecord& store) const {
+  const Epoch unproven_epoch = context_.state.unproven_epoch;
+  if (unproven_epoch == 0 || store.trusted_since() < unproven_epoch) return false;
+  // Its host remembers what a copy of a member has told it.
+  const ServerSession* session = servers_.FindSession(store.id());
+  return !log_.IsProvenUnlessMoved() || session == nullptr ||
+         !session->host_witnessed_uuids.contains(store.uuid());
+}
+
+// With two storage servers, a copy that an operator has trusted may have informed only the missing
+// one. A sole member accepts that, because docs/promises.md lets it restart without one server.
+bool StateProof::HasSufficientMatch() const {
+  return log_.IsProvenUnlessMoved() &&
+         (log_.GetVoterCount() == 1 ||
+          CountWitnessServers(context_.state) >= kMinRedundantWitnessCount);
+}
+
 std::set<std::string> StateProof::ListMissingServers() const {
   std::set<std::string> names;
   for (const auto& [id, store] : context_.state.stores) {
@@ -189,8 +201,7 @@ std::set<std::string> StateProof::ListMissingServers() const {
     // Its successor testifies instead, unless that may have joined after a lost change.
     const StoreId newest_id = *context_.state.server_stores.at(store.record.server()).rbegin();
     if (store.record.is_replaced() && IsWitnessStore(context_.state, newest_id)) continue;
-    if (!IsWitness(servers_.FindSession(id)) ||
-        IsRefutedWhileUnproven(context_.state, store.record))
+    if (!IsWitness(servers_.FindSession(id)) || MayHaveForgottenChange(store.record))
       names.insert(context_.state.GetServerOf(id).name());
   }
   return names;
@@ -236,7 +247,7 @@ bool StateProof::HasEnoughWitnesses() const {
     return log_.IsProvenUnlessMoved() || log_.ListMembers().front().follows_clean_stop;
   // A member's copy on another host was unproven, so it could change only the disks of running
   // owners, unless two storage servers have recorded its proof.
-  if (log_.IsProvenUnlessMoved() && ListMissingOwners(/*is_matched=*/true).empty()) return true;
+  if (HasSufficientMatch() && ListMissingOwners(/*is_matched=*/true).empty()) return true;
   // Each command is then on a server that has kept running. Writes may be on the missing one alone.
   return HasRedundantRunningServers() && ListMissingOwners(/*is_matched=*/false).empty();
 }
@@ -310,7 +321,7 @@ Problem StateProof::DescribeWait() const {
     if (IsWitness(&session) && servers.erase(name) != 0) servers.insert("every device of " + name);
   }
   const bool has_refuted_store = std::ranges::any_of(context_.state.stores, [&](const auto& entry) {
-    return IsRefutedWhileUnproven(context_.state, entry.second.record);
+    return MayHaveForgottenChange(entry.second.record);
   });
   if (!has_refuted_store) {
     alternatives.push_back(servers.empty() ? "the storage servers" : JoinNames(servers));
@@ -318,7 +329,7 @@ Problem StateProof::DescribeWait() const {
     alternatives.emplace_back("an operator, since a device has returned with older data");
   }
   if (ListMissingServers().size() == 1 && !HasStoresAsBootWitnesses(context_.state, log_)) {
-    const bool is_matched = log_.IsProvenUnlessMoved();
+    const bool is_matched = HasSufficientMatch();
     const std::set<std::string> owners = ListMissingOwners(is_matched);
     if (!owners.empty() && !owners.contains("") && (is_matched || HasRedundantRunningServers())) {
       alternatives.push_back(

@@ -52,6 +52,11 @@ class StateProof {
   std::set<std::string> ListMissingOwners(bool is_matched) const;
   // Returns whether each command is on two storage servers, and none has restarted while unproven.
   bool HasRedundantRunningServers() const;
+  // Returns whether `store` was rolled back while the state was unproven, and may so have lost the
+  // only record of a change.
+  bool MayHaveForgottenChange(const pb::StoreRecord& store) const;
+  // Returns whether the members' hosts let the owners replace one storage server in a proof.
+  bool HasSufficientMatch() const;
   // The servers with a store that is no witness.
   std::set<std::string> ListMissingServers() const;
   // The running nodes that know of changes which the state lacks.

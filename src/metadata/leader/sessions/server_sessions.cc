@@ -267,6 +267,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
       co_return absl::UnavailableError("a later boot exists");
     result.set_id(record.id());
     result.set_incarnation(record.incarnation());
+    result.set_is_rolled_back(record.trusted_since() == record.incarnation());
     stores.push_back(record.id());
   }
   Close(request.address());
@@ -280,6 +281,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   channel_sessions_[channel.get()] = &session;
   for (const StoreId store : stores) store_sessions_[store] = &session;
   for (const pb::RegisterServer::Store& store : request.stores()) {
+    if (store.is_host_update_latest()) session.host_witnessed_uuids.insert(store.uuid());
     if (!store.has_failed() && ClassifyStore(state, store) == StoreRelation::kRemoved) {
       session.removed_labels.push_back(store.label());
     }

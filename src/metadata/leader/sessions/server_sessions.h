@@ -41,6 +41,8 @@ struct ServerSession {
   std::vector<std::string> removed_labels;
   // The stores that its server had, and that are on none of its present devices.
   std::vector<StoreId> unlisted_stores;
+  // The UUIDs of its rolled-back stores whose host has reported the last epoch that they have seen.
+  std::set<std::string> host_witnessed_uuids;
 };
 
 // Registers storage servers and keeps them informed of the segments that they hold.

@@ -1,0 +1,60 @@
+// A gateway whose clock is slow, or omits a suspension, reads no old data after a takeover.
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+class ClockLagTest : public MirrorScenarioWithServers<3> {
+ protected:
+  // Runs `action` while gateway-0 is suspended, and its clock stands still.
+  void SuspendGateway(const std::function<void()>& action) {
+    const Duration start_time = simulation_.GetElapsedTime();
+    GetGateway(0).Pause();
+    action();
+    GetGateway(0).GetProcess().DelayClock(simulation_.GetElapsedTime() - start_time);
+    GetGateway(0).Start();
+  }
+
+  // Reads for `duration`, while the gateway's clock runs at half the rate.
+  void ReadWithSlowClock(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 40ms) {
+      GetGateway(0).SubmitRequest("disk", kReadFirstBlock);
+      simulation_.RunFor(20ms);
+      SuspendGateway([&] { simulation_.RunFor(20ms); });
+    }
+  }
+
+  // gateway-0 keeps a lease, and reaches only left_, which will miss the takeover.
+  void IsolateOwner() {
+    ASSERT_OK(RunRequest(kWriteFirstBlock));
+    cluster_.SplitNetwork({&GetGateway(0), left_});
+  }
+
+  void OverwriteOnAnotherGateway() {
+    ASSERT_OK(ForceTakeover());
+    ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock));
+  }
+};
+
+TEST_F(ClockLagTest, SuspendedOwnerReadsNothingAfterATakeover) {
+  ASSERT_NO_FATAL_FAILURE(IsolateOwner());
+  SuspendGateway([&] { OverwriteOnAnotherGateway(); });
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
+// The replica that it reads from has requests without a pause.
+TEST_F(ClockLagTest, SlowOwnerStopsReadingWithinTheLease) {
+  ASSERT_NO_FATAL_FAILURE(IsolateOwner());
+  ReadWithSlowClock(Timing().read_lease);
+  EXPECT_EQ(RunRequest(kReadFirstBlock, 500ms).code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(ClockLagTest, SlowOwnerKeepsReadingWhileItCanRenewItsLease) {
+  ReadWithSlowClock(10s);
+  EXPECT_LE(GetGateway(0).ListPendingRequests().size(), 1);
+  ASSERT_OK(ReadDisk());
+}
+
+}  // namespace
+}  // namespace petal
