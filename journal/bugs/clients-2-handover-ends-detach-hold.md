@@ -1,4 +1,4 @@
-# clients-2: a handover ends the hold of `disk detach --if-unused` (open)
+# clients-2: a handover ended the hold of `disk detach --if-unused`
 
 **Found by** an independent tester (a model) of the clients and connectors.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ExportTable::held_names_` is not saved, and a handover waits only 2 s for the hold.
 
-**Tried.** No fix yet.
+**Fix.** The saved state has the held names. The successor releases them at the first update of its session, which the leader opens only once the outcome is known.
 
-**Test.** The expected failure `HandoverBugTest.KnownBugSuccessorLacksTheHoldOfADetach`.
+**Cost.** None.
+
+**Test.** `HandoverStateTest.SuccessorKeepsTheHoldOfADetach`.

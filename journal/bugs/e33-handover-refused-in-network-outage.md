@@ -1,4 +1,4 @@
-# E33: a handover is refused while ICMP errors hide all storage servers (open)
+# E33: a handover was refused while ICMP errors hid all storage servers
 
 **Found by** an independent tester (a model) of the handover.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The successor takes the failed connections for a refusal of its credential.
 
-**Tried.** No fix yet.
+**Fix.** Only a failure after the connection is established counts as a refusal. The old check also stopped a successor in another network namespace, so that is now a fixed setting.
 
-**Test.** The expected failure `HandoverBugTest.KnownBugUnreachableServersPreventAHandover`.
+**Cost.** None.
+
+**Test.** `HandoverStateTest.UnreachableServersPreventNoHandover`.

@@ -113,7 +113,7 @@ class Client : public DiskDirectory {
   // The addresses of the storage servers that have answered on a direct connection.
   virtual std::vector<std::string> ListConnectedServers() const = 0;
   // Returns Unavailable while a connection is still being opened; call it again until then. Fails
-  // with another code if every connection has failed.
+  // with another code if every connection has failed, and a server has refused one.
   virtual Status ConnectToServers(const std::vector<std::string>& addresses) = 0;
   // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once
   // its event loop has continued.

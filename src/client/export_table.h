@@ -44,6 +44,7 @@ class ExportTable {
   CallResult DescribeEndpoint(const std::string& name);
   // See Request.hold_endpoint.
   CallResult HoldEndpoint(const std::string& name);
+  void RestoreHold(const std::string& name) { held_names_.insert(name); }
   void ReleaseEndpoint(const std::string& name) { held_names_.erase(name); }
   void ReleaseAllEndpoints() { held_names_.clear(); }
   const std::set<std::string>& GetHeldNames() const { return held_names_; }

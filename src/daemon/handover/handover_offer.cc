@@ -44,7 +44,9 @@ StatusOr<std::filesystem::path> ChooseHandoverPath(const GatewayConfig& config) 
 
 std::map<std::string, std::string> ListFixedSettings(const std::string& cluster_id,
                                                      const GatewayConfig& config) {
+  std::error_code error;
   return {{"cluster_id", cluster_id},
+          {"the network namespace", std::filesystem::read_symlink("/proc/self/ns/net", error)},
           {"name", config.name},
           {"state_directory", config.state_directory},
           {"nbd_address", config.nbd_address},

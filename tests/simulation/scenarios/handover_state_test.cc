@@ -1,6 +1,4 @@
-// Expected failures of a gateway's handover. Each test fails once its bug is fixed.
-
-#include <gtest/gtest-spi.h>
+// A gateway's handover during an outage or a command.
 
 #include "client/saved_client.pb.h"
 #include "simulation/scenarios/scenario.h"
@@ -8,7 +6,7 @@
 namespace petal {
 namespace {
 
-class HandoverBugTest : public Scenario {
+class HandoverStateTest : public Scenario {
  protected:
   void PauseFollowers() {
     const MetadataNode* const leader = cluster_.FindLeader();
@@ -19,7 +17,7 @@ class HandoverBugTest : public Scenario {
 };
 
 // As behind a router that sends ICMP errors, connections are silent and new ones fail at once.
-TEST_F(HandoverBugTest, KnownBugUnreachableServersPreventAHandover) {
+TEST_F(HandoverStateTest, UnreachableServersPreventNoHandover) {
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     node.Pause();
     network_.RefuseConnections(node.GetName());
@@ -28,10 +26,10 @@ TEST_F(HandoverBugTest, KnownBugUnreachableServersPreventAHandover) {
   simulation_.RunFor(1s);
   GetGateway(0).StartHandover();
   simulation_.RunFor(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(HasReached("handover.completed")), "handover.completed");
+  EXPECT_TRUE(HasReached("handover.completed"));
 }
 
-TEST_F(HandoverBugTest, KnownBugSuccessorLacksTheHoldOfADetach) {
+TEST_F(HandoverStateTest, SuccessorKeepsTheHoldOfADetach) {
   // A GatewayNode has no endpoints, and so cannot report that a disk is unused.
   SimulatedProcess process(simulation_, "gateway-2");
   ClientOptions options{
@@ -60,8 +58,7 @@ TEST_F(HandoverBugTest, KnownBugSuccessorLacksTheHoldOfADetach) {
   client->SaveState(saved);
   ASSERT_OK(successor->RestoreState(saved));
   ASSERT_NE(successor->FindDisk("unused"), nullptr);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(successor->GetHeldNames().contains("unused")),
-                          "GetHeldNames");
+  EXPECT_TRUE(successor->GetHeldNames().contains("unused"));
 }
 
 }  // namespace
