@@ -1,5 +1,6 @@
 #include "gateway/nbd/nbd_server.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -101,7 +102,9 @@ class NbdServer::Connection final : public StreamHandler {
 
   void Close() {
     if (transmission_) transmission_->Abandon();
+    FileDescriptor socket = DuplicateSocketIfInputMayFollow();
     stream_.reset();
+    if (socket.IsOpen()) server_.lingering_sockets_.AddSocket(std::move(socket));
     poll_timer_.Cancel();
     if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
   }
@@ -179,6 +182,14 @@ class NbdServer::Connection final : public StreamHandler {
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
     timer_.Start(limits.negotiation_timeout, [this] { Close(); });
     ownership_deadline_ = server_.loop_.GetTime() + limits.ownership_timeout;
+  }
+
+  // After NBD_CMD_DISC, a client with TLS still sends close_notify.
+  FileDescriptor DuplicateSocketIfInputMayFollow() const {
+    if (!stream_ || !transmission_ || !transmission_->IsDisconnecting() || GetSocket() == nullptr ||
+        (stream_->GetPeerIdentity() == nullptr && stream_->GetPeerHost().empty()))
+      return FileDescriptor();
+    return FileDescriptor(fcntl(GetSocket()->Get(), F_DUPFD_CLOEXEC, 0));
   }
 
   // Offers the unconsumed option to the negotiation again.
@@ -283,7 +294,8 @@ std::vector<const FileDescriptor*> NbdServer::ListSockets(const std::string& dis
 }
 
 bool NbdServer::HasTransientConnections() const {
-  return std::ranges::any_of(connections_, &Connection::IsTransient);
+  return !lingering_sockets_.IsEmpty() ||
+         std::ranges::any_of(connections_, &Connection::IsTransient);
 }
 
 void NbdServer::SaveConnections(SavedFiles& files, pb::SavedGateway& saved) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/disk.h"
+#include "gateway/nbd/lingering_sockets.h"
 #include "gateway/nbd/nbd_negotiation.h"
 #include "gateway/nbd/nbd_resources.h"
 #include "gateway/saved_files.h"
@@ -103,6 +104,7 @@ class NbdServer {
   NbdResources resources_;
   // Oldest first.
   std::list<Connection> connections_;
+  LingeringSockets lingering_sockets_{loop_};
   bool is_at_negotiation_limit_ = false;
 };
 
