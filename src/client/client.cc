@@ -73,6 +73,10 @@ class ClientNode final : public Client,
     exports_.SetEndpointCallback(std::move(describe_endpoint));
   }
 
+  void SetRecordedClientsCallback(RecordedClientsCallback list_clients) override {
+    exports_.SetRecordedClientsCallback(std::move(list_clients));
+  }
+
   void SetServingCallback(ServingCallback check_serving) override {
     exports_.SetServingCallback(std::move(check_serving));
   }

@@ -85,6 +85,11 @@ class Client : public DiskDirectory {
   using EndpointCallback = absl::AnyInvocable<StatusOr<pb::Endpoint>(const std::string& name)>;
   virtual void SetEndpointCallback(EndpointCallback describe_endpoint) = 0;
 
+  // `list_clients` returns those that may reconnect, which prevent `disk detach --if-unused` too.
+  using RecordedClientsCallback =
+      absl::AnyInvocable<std::vector<pb::ConnectedClient>(const std::string& name)>;
+  virtual void SetRecordedClientsCallback(RecordedClientsCallback list_clients) = 0;
+
   // The disks that must admit no new client, because `disk detach --if-unused` has found none.
   virtual const std::set<std::string>& GetHeldNames() const = 0;
 

@@ -28,6 +28,9 @@ class ExportTable {
   void SetEndpointCallback(Client::EndpointCallback describe_endpoint) {
     describe_endpoint_ = std::move(describe_endpoint);
   }
+  void SetRecordedClientsCallback(Client::RecordedClientsCallback list_clients) {
+    list_recorded_clients_ = std::move(list_clients);
+  }
   void SetServingCallback(Client::ServingCallback check_serving) {
     check_serving_ = std::move(check_serving);
   }
@@ -55,6 +58,7 @@ class ExportTable {
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::set<std::string> held_names_;
   Client::EndpointCallback describe_endpoint_;
+  Client::RecordedClientsCallback list_recorded_clients_;
   Client::ServingCallback check_serving_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
 };

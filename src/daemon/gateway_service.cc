@@ -190,6 +190,7 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   daemon->options.nbd_multi_conn = config.nbd_multi_conn;
   daemon->options.nbd_tls = config.nbd_tls;
   daemon->options.connections_path = config.state_directory / "nbd-connections";
+  daemon->options.client_directory = config.runtime_directory / "clients";
   daemon->options.threads = std::make_shared<GatewayThreads>(thread_count);
   const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, *daemon);

@@ -66,8 +66,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
       PETAL_RETURN_IF_ERROR(StartResetter());
       PETAL_RETURN_IF_ERROR(sockets_->Open());
     }
-    endpoints_ =
-        std::make_unique<EndpointSet>(loop_, *sockets_, server_, options.nbd_address, uses_tls);
+    endpoints_ = std::make_unique<EndpointSet>(loop_, *sockets_, server_, options.nbd_address,
+                                               uses_tls, options.client_directory);
     server_.SetHandoverCallback([this](Stream& stream, NbdNegotiation::Handover handover) {
       // Thread 0 reports a disk that has been detached meanwhile.
       const uint32_t index = threads_->FindThread(handover.disk_name).value_or(0);
@@ -85,6 +85,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         [this](const std::string& name) { return endpoints_->CheckServing(name); });
     client_->SetEndpointCallback(
         [this](const std::string& name) { return DescribeEndpoint(name); });
+    client_->SetRecordedClientsCallback(
+        [this](const std::string& name) { return endpoints_->ListRecordedClients(name); });
     if (!is_successor) client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
@@ -161,7 +163,16 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
 
   void OnAllReady() override {
     server_.Start(*this);
-    if (thread_index_ == 0) sockets_->RemoveStaleSockets();
+    if (thread_index_ != 0) return;
+    sockets_->RemoveStaleSockets();
+    const ClientRecords& records = endpoints_->GetClientRecords();
+    // In this order, because another thread may add an attachment meanwhile.
+    const std::vector<std::string> attachments = records.ListAttachments();
+    const std::vector<std::string> exports = threads_->ListExports();
+    for (const std::string& attachment : attachments) {
+      if (std::ranges::find(exports, attachment) == exports.end())
+        records.RemoveAttachment(attachment);
+    }
   }
   void AdoptConnection(FileDescriptor socket, NbdNegotiation::Handover handover) override {
     server_.AddConnection(

@@ -27,6 +27,8 @@ struct GatewayOptions {
   bool nbd_multi_conn = false;
   // The file of a ConnectionResetter, for a gateway with TLS.
   std::filesystem::path connections_path;
+  // The directory of the ClientRecords.
+  std::filesystem::path client_directory;
   // Holds the attachments' own sockets. Shared by all threads; thread 0 opens it.
   std::shared_ptr<SocketDirectory> sockets;
   // Shared by the Gateway objects of all threads, which differ in `client.shard_index`. A gateway

@@ -1,16 +1,8 @@
 """Expected failures that need real processes. Each test fails once its bug is fixed."""
 
-import contextlib
-import shlex
-import socket
-import subprocess
-
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import MIB, TIMEOUT_SECONDS, wait_until
-from nbd_io import BLOCK_SIZE, write_pattern
-from raw_nbd import DISCONNECT, READ, SUCCESS_REPLY, connect_raw, encode_request, receive_bytes
-from test_connected_clients import get_detach_error_code
-from test_gateway_handover import select_transport
+from local_cluster import MIB
+from nbd_io import write_pattern
 
 
 @mark_known_bug("a store is opened for writing before it is identified")

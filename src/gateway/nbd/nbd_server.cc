@@ -102,10 +102,13 @@ class NbdServer::Connection final : public StreamHandler {
 
   void Close() {
     if (transmission_) transmission_->Abandon();
+    const bool has_client_closed =
+        stream_ && transmission_ && (transmission_->IsDisconnecting() || stream_->IsPeerClosed());
     FileDescriptor socket = DuplicateSocketIfInputMayFollow();
     stream_.reset();
     if (socket.IsOpen()) server_.lingering_sockets_.AddSocket(std::move(socket));
     poll_timer_.Cancel();
+    if (has_client_closed) ReportClient(/*is_connected=*/false);
     if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
   }
 
@@ -146,6 +149,7 @@ class NbdServer::Connection final : public StreamHandler {
         break;
       case NbdNegotiation::State::kSucceeded:
         StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
+        ReportClient(/*is_connected=*/true);
         return length + transmission_->Consume(data.subspan(length));
       case NbdNegotiation::State::kEnded:
         stream_->SetReadingPaused(true);
@@ -184,6 +188,10 @@ class NbdServer::Connection final : public StreamHandler {
     ownership_deadline_ = server_.loop_.GetTime() + limits.ownership_timeout;
   }
 
+  void ReportClient(bool is_connected) const {
+    if (server_.on_client_) server_.on_client_(export_->first, client_, is_connected);
+  }
+
   // After NBD_CMD_DISC, a client with TLS still sends close_notify.
   FileDescriptor DuplicateSocketIfInputMayFollow() const {
     if (!stream_ || !transmission_ || !transmission_->IsDisconnecting() || GetSocket() == nullptr ||
@@ -202,6 +210,7 @@ class NbdServer::Connection final : public StreamHandler {
   void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
     timer_.Cancel();
     poll_timer_.Cancel();
+    if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -229,6 +238,7 @@ class NbdServer::Connection final : public StreamHandler {
   Timer timer_;
   Timer poll_timer_{server_.loop_};
   Time ownership_deadline_;
+  pb::ConnectedClient client_;
   std::optional<NbdNegotiation> negotiation_;
   std::optional<NbdTransmission> transmission_;
   // Valid with `transmission_`.
