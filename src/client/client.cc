@@ -119,6 +119,8 @@ class ClientNode final : public Client,
     return petal::ConnectToServers(context_, addresses);
   }
 
+  void SetPayloadStore(PayloadStore* store) override { context_.SetPayloadStore(store); }
+
   void SaveState(pb::SavedClient& saved) override {
     while (context_.RunPostedCallbacks()) {
     }

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "client/disk.h"
+#include "client/payload_store.h"
 #include "client/watermark_store.h"
 #include "protocol/cluster_options.h"
 #include "protocol/map.pb.h"
@@ -120,6 +121,8 @@ class Client : public DiskDirectory {
   // Returns Unavailable while a connection is still being opened; call it again until then. Fails
   // with another code if every connection has failed, and a server has refused one.
   virtual Status ConnectToServers(const std::vector<std::string>& addresses) = 0;
+  // SaveState and RestoreState use `store`, unless it is null.
+  virtual void SetPayloadStore(PayloadStore* store) = 0;
   // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once
   // its event loop has continued.
   virtual void SaveState(pb::SavedClient& saved) = 0;

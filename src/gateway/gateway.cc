@@ -10,6 +10,7 @@
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/nbd/nbd_uri.h"
 #include "gateway/nbd/saved_stream.h"
+#include "gateway/payload_file.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
 #include "runtime/uring/socket.h"
@@ -107,15 +108,24 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   }
 
   void SaveState(SavedFiles& files, pb::SavedGateway& saved) override {
+    PayloadFile payloads;
+    client_->SetPayloadStore(&payloads);
     // It comes first, because it runs callbacks of the connections.
     client_->SaveState(*saved.mutable_client());
+    client_->SetPayloadStore(nullptr);
+    saved.set_payload_file(files.AdoptFile(payloads.TakeFile()));
     saved.set_listener_file(files.AddFile(listener_descriptor_));
     endpoints_->SaveState(files, saved);
     server_.SaveConnections(files, saved);
   }
 
   Status RestoreState(pb::SavedGateway& saved, ReceivedFiles& files) override {
-    PETAL_RETURN_IF_ERROR(client_->RestoreState(*saved.mutable_client()));
+    PayloadFile payloads;
+    PETAL_RETURN_IF_ERROR(payloads.MapFile(files.TakeFile(saved.payload_file())));
+    client_->SetPayloadStore(&payloads);
+    const Status client_status = client_->RestoreState(*saved.mutable_client());
+    client_->SetPayloadStore(nullptr);
+    PETAL_RETURN_IF_ERROR(client_status);
     PETAL_RETURN_IF_ERROR(client_->CheckNotRevoked(network_.GetCredential().GetIdentity()));
     if (thread_index_ == 0)
       PETAL_RETURN_IF_ERROR(AcceptConnections(files.TakeFile(saved.listener_file())));

@@ -1,30 +1,46 @@
-"""Expected failures of a handover. Each test fails once its bug is fixed."""
+"""A handover beside a waiting write. The expected failure fails once its bug is fixed."""
 
 import os
+
+import pytest
 
 from expected_failure import check_promise, mark_known_bug
 from handover_proxy import start_handover
 from local_cluster import MIB
-from raw_nbd import WRITE, connect_raw, encode_request
+from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_gateway_handover import runtime_directory  # noqa: F401
 
+FLUSH = 3
+WRITE_LENGTH = 8 * MIB
 
-@mark_known_bug("the buffers of a thread are copied into one protobuf message")
-def test_handover_message_excludes_the_payload_of_waiting_writes(cluster,
-                                                                 runtime_directory):  # noqa: F811
-    """The stall grows with the size of that message, and protobuf limits it to 2 GiB."""
-    write_length = 8 * MIB
-    with (connect_raw(cluster.create_attached_disk("a", write_length)) as client,
+
+@pytest.fixture
+def state_files(cluster, runtime_directory):  # noqa: F811
+    """The name and size of each file that the paused gateway passes to its successor."""
+    with (connect_raw(cluster.create_attached_disk("a", WRITE_LENGTH)) as client,
           start_handover(cluster, runtime_directory) as proxy):
         proxy.forward_until("prepared")
         for node in cluster.list_nodes("storage"):
             cluster.stop_node(node)
-        # It returns once the gateway has read all but the content of the socket's buffer.
-        client.sendall(encode_request(WRITE, 0, b"x" * write_length))
+        client.sendall(encode_request(WRITE, 0, b"x" * WRITE_LENGTH) + encode_request(FLUSH))
+        # The reply to the flush shows that the write has been submitted.
+        assert receive_bytes(client, len(SUCCESS_REPLY)) == SUCCESS_REPLY
         proxy.deliver_message()
         assert proxy.receive_message() == "state"
-        message_size = max(os.fstat(file).st_size for _, files in proxy.batches for file in files
-                           if "memfd:petal-handover" in os.readlink(f"/proc/self/fd/{file}"))
+        descriptions = [(os.readlink(f"/proc/self/fd/{file}"), os.fstat(file).st_size)
+                        for _, files in proxy.batches for file in files]
         proxy.successor.kill()
     proxy.successor.wait()
-    check_promise(message_size < write_length // 2, f"a message has {message_size} bytes")
+    return descriptions
+
+
+def test_handover_message_excludes_the_payload_of_waiting_writes(state_files):
+    """protobuf limits that message to 2 GiB."""
+    message_size = max(size for name, size in state_files if "memfd:petal-handover" in name)
+    assert message_size < WRITE_LENGTH // 2
+
+
+@mark_known_bug("the payloads of waiting writes are copied while the gateway is paused")
+def test_pause_copies_no_payload_of_waiting_writes(state_files):
+    copied_size = sum(size for name, size in state_files if "memfd:petal-" in name)
+    check_promise(copied_size < WRITE_LENGTH // 2, f"the pause has copied {copied_size} bytes")

@@ -66,6 +66,8 @@ struct Request {
     std::string data;
     std::string unmerged_data;
     std::vector<BlockRange> allocated;
+    // Replaces `data` if that is in a PayloadStore.
+    std::shared_ptr<const uint8_t> payload;
   };
 
   Kind kind = Kind::kRead;
