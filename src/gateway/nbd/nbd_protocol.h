@@ -190,6 +190,8 @@ struct Features {
   uint32_t bitmap_layer = 0;
   // No proxy can hide that the client has closed; see ConnectionFence.
   bool is_direct = true;
+  // The client reconnects, and sends its unanswered requests again.
+  bool repeats_requests = false;
 };
 
 }  // namespace petal::nbd

@@ -211,6 +211,8 @@ class NbdServer::Connection final : public StreamHandler {
     timer_.Cancel();
     poll_timer_.Cancel();
     if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
+    const std::optional<ProcessInfo> process = InspectProcess(client_.pid());
+    features.repeats_requests = process && process->IsQemu();
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);

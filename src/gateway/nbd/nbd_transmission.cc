@@ -342,6 +342,11 @@ void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& sta
     }
     on_finished_();
   }
+  if (features_.repeats_requests && stream_ != nullptr && !status.ok() &&
+      status == MakeTakeoverError()) {
+    spdlog::warn("closing an NBD connection to disk {}: {}", disk_->GetName(), GetMessage(status));
+    on_finished_();
+  }
   EndExecution(operation);
   ResumeWaiters();
   NbdRequest& request = *operation.request;

@@ -122,11 +122,12 @@ TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
                               [result](const Status& status) { *result = status; });
   simulation_.RunFor(100ms);
+  replica.Start();
+  // The recovery needs gateway-0, as a witness of the restarted server.
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
   // The recovered disk has no owner, and gateway-1 acquires it first.
   GetGateway(0).Pause();
-  replica.Start();
-  // The recovery would otherwise wait for gateway-0, as a witness of the restarted server.
-  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  StartMetadata();
   ASSERT_OK(ReadDisk(1));
   GetGateway(0).Start();
   ASSERT_OK(ReadDisk());

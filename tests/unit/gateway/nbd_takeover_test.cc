@@ -1,0 +1,50 @@
+// What a client sees of a write that another connection or gateway has passed.
+
+#include <sys/prctl.h>
+
+#include <array>
+
+#include "raw_client_fixture.h"
+
+namespace petal {
+namespace {
+
+class NbdTakeoverTest : public RawClientFixture {
+ public:
+  NbdTakeoverTest() { prctl(PR_GET_NAME, process_name_.data()); }
+  ~NbdTakeoverTest() override { prctl(PR_SET_NAME, process_name_.data()); }
+
+ private:
+  std::array<char, 16> process_name_{};
+};
+
+TEST_F(NbdTakeoverTest, OnlyQemuIsDisconnectedForAWriteWithAnUnknownOutcome) {
+  disk.failing_offset = 0;
+  disk.failure = MakeTakeoverError();
+  EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(0, "x")), nbd::Error::kIo);
+
+  ASSERT_EQ(prctl(PR_SET_NAME, "qemu-system-x86"), 0);
+  RecordingStream& qemu = Connect("disk");
+  Send(qemu, EncodeWrite(0, "x"));
+  RunUntil([&] { return !qemu.received.empty() || qemu.IsClosed(); });
+  EXPECT_EQ(qemu.received, "");
+
+  disk.failure = absl::DataLossError("no intact copy");
+  EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(0, "x")), nbd::Error::kIo);
+}
+
+TEST_F(NbdTakeoverTest, StalledWriteOfAPossibleProxyMayFollowNoOverlappingRequest) {
+  RestartServer({.allows_multi_conn = false});
+  disk.SetStalled(true);
+  Send(Connect("disk"), EncodeWrite(0, "old"));
+  RunUntil([&] { return disk.GetPendingCount() == 1; });
+  const Requester& requester = *disk.last_requester;
+  EXPECT_TRUE(requester.MayFollowOtherConnections(0, 3));
+  Send(Connect("disk"), EncodeRequest(nbd::Command::kRead, 2, 1));
+  RunUntil([&] { return disk.GetPendingCount() == 2; });
+  EXPECT_FALSE(requester.MayFollowOtherConnections(0, 3));
+  disk.SetStalled(false);
+}
+
+}  // namespace
+}  // namespace petal
