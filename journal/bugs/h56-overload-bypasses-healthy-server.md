@@ -10,6 +10,9 @@ the connection and sent its reads again, behind those of the old one, so the new
 **Fix.** While it does not read a connection, the server sends a keepalive every 8 ms, as often as a waiting gateway would ping it. That is a response that
 matches no call, which gateways of every release ignore.
 
-**Cost.** 125 frames a second on each such connection.
+**What failed.** With unconditional keepalives, the requests of a hung device blocked the connection for ever (`test_hung_devices.py`). They now stop while a
+request of the connection waits for a device that is offline, so that the gateway opens another one.
+
+**Cost.** 125 frames a second on each such connection. If a device hangs with 8 MiB of one connection's requests, that connection's other requests wait for `device_timeout`.
 
 **Tests.** `OverloadTest.LargeReadsMakeNoHealthyServerUnreachable`, which was an expected failure, and `HardDiskOverloadTest.LargeReadOfScatteredBlocksFinishes`.
