@@ -259,11 +259,20 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     if (!missing_claims.empty() && attempt < kMaxGrantCount) {
       Segment* segment = nullptr;
       ForEachPart(request, [&](Part part) { segment = part.segment; });
+      const bool is_contended = std::ranges::any_of(missing_claims, &SpaceClaim::is_reserved);
       const bool has_other_claims =
-          std::ranges::any_of(missing_claims, [](const SpaceClaim& claim) {
-            return claim.store->claimed_bytes != 0 || HasOtherReservations(claim);
+          !is_contended && std::ranges::any_of(missing_claims, [](const SpaceClaim& claim) {
+            return claim.store->claimed_bytes != 0;
           });
-      const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
+      bool has_space = false;
+      if (is_contended) {
+        SpaceClaims joint_claims = missing_claims;
+        for (SpaceClaim& claim : joint_claims)
+          claim.byte_count += claim.store->report.other_reserved_bytes;
+        has_space = co_await requester_.WaitForSpace(*segment, joint_claims);
+      }
+      // Those reservations may have been tentative, or their data may be stored already.
+      if (!has_space) has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
       if (has_space && requests_.size() > 1 && context_.GetLoop().GetTime() < contention_deadline)
         --attempt;
       if (has_space) continue;
@@ -313,8 +322,7 @@ Task<Status> SpaceChecker::ClaimGrantedSpace(Request& request, SpaceClaims& miss
       if (is_overdue) {
         // The leader decides whether the write fits beside the reservations of other gateways.
         if (std::ranges::any_of(claims, HasOtherReservations)) missing_claims = claims;
-        for (SpaceClaim& claim : missing_claims)
-          claim.byte_count += claim.store->report.other_reserved_bytes;
+        for (SpaceClaim& claim : missing_claims) claim.is_reserved = true;
         break;
       }
       // Racing gateways may all have failed, and must not try again at the same time.
