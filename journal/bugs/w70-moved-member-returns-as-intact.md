@@ -43,7 +43,7 @@ Of two storage servers, one is down while an operator trusts the moved member. T
 The original proved its state with the first server, and served old data. No returning node has a trace, so this equals a restart without that server.
 
 For a group, that restart also lacks a member, and no promise covers it. It now waits, so a group with two storage servers needs both, or every member, after a member's restart (`OriginalOfATrustedCopyWaitsForAWitness`).
-**Cost:** `KnownBugKilledProcessesWaitForOneServerOfTwoRoles`; running guests continue.
+**Cost:** `KnownBugKilledProcessesWaitForOneServerOfTwoRoles`; running guests continue. The first reproduction of W13 now needs `server trust` in its setup.
 
 For a sole member it [must need no operator](../../docs/promises.md#old-images), so the bug is **still open** there: `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeWithoutOneServerOfEachRole` end with the same running nodes.
 Refusing the trust would leave a lost server without a remedy. Erase the original directory of a member that has moved.

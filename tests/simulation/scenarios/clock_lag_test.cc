@@ -1,5 +1,7 @@
 // A gateway whose clock is slow, or omits a suspension, reads no old data after a takeover.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -54,6 +56,29 @@ TEST_F(ClockLagTest, SlowOwnerKeepsReadingWhileItCanRenewItsLease) {
   ReadWithSlowClock(10s);
   EXPECT_LE(GetGateway(0).ListPendingRequests().size(), 1);
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ClockLagTest, KnownBugSuspendedOwnerOfACloneReadsItsParent) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'base'"));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'clone' parent: 'disk@base'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0'"));
+  // Bypasses the History, which would fail the test for old data.
+  const auto read_clone = [&] {
+    const auto block = std::make_shared<std::vector<uint8_t>>(kBlockSize);
+    const auto is_read = std::make_shared<bool>(false);
+    GetGateway(0).ListDisks().front()->Read(
+        0, *block, [block, is_read](const Status& status) { *is_read = status.ok(); });
+    return simulation_.RunUntil([&] { return *is_read; }, 10s);
+  };
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(read_clone());
+  ASSERT_TRUE(HasReached("client.direct_parent_read"));
+  cluster_.SplitNetwork({&GetGateway(0), left_});
+  SuspendGateway([&] {
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-1' force: true"));
+    ASSERT_OK(cluster_.RunRequest(GetGateway(1), "clone", kWriteFirstBlock));
+  });
+  const bool has_old_data = read_clone();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
 }
 
 }  // namespace
