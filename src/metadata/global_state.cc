@@ -8,7 +8,6 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxTermCount = 4096;
-constexpr size_t kMaxKeyCount = 4096;
 constexpr size_t kMaxEventCount = 1000;
 
 template <typename Map, typename Key>
@@ -380,9 +379,10 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   if (observer != nullptr) observer->OnSegmentActivated(id, config);
 }
 
-void GlobalState::RememberKey(uint64_t idempotency_key) {
-  idempotency_keys.push_back(idempotency_key);
-  if (idempotency_keys.size() > kMaxKeyCount) idempotency_keys.pop_front();
+void GlobalState::RememberRequest(pb::RequestRecord record) {
+  idempotency_keys.push_back(record.idempotency_key());
+  if (idempotency_keys.size() > kMaxRequestCount) idempotency_keys.pop_front();
+  if (feature_level >= kFeatureLevelV07) AppendRequestRecord(request_records, std::move(record));
 }
 
 bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {

@@ -203,6 +203,8 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers) {
   }
   snapshot.mutable_idempotency_keys()->Add(state.idempotency_keys.begin(),
                                            state.idempotency_keys.end());
+  snapshot.mutable_request_records()->Add(state.request_records.begin(),
+                                          state.request_records.end());
   snapshot.mutable_events()->Add(state.events.begin(), state.events.end());
   snapshot.mutable_terms()->Add(state.terms.begin(), state.terms.end());
   snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
@@ -271,6 +273,8 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers) 
   }
   state.idempotency_keys.assign(snapshot.idempotency_keys().begin(),
                                 snapshot.idempotency_keys().end());
+  state.request_records.assign(snapshot.request_records().begin(),
+                               snapshot.request_records().end());
   state.events.assign(snapshot.events().begin(), snapshot.events().end());
   state.terms.assign(snapshot.terms().begin(), snapshot.terms().end());
   state.revoked_serials.assign(snapshot.revoked_serials().begin(),

@@ -45,7 +45,8 @@ void RecoveryRecords::AddStore(LocalStore& store) {
       {.store = store,
        .disk_table = {node_.loop, store.GetBlocks(), BlobTable::kDisks},
        .backup_table = {node_.loop, store.GetBlocks(), BlobTable::kBackup},
-       .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals}});
+       .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals},
+       .request_table = {node_.loop, store.GetBlocks()}});
   tasks_.Spawn(LoadRemovals(store_records_.back()));
 }
 
@@ -117,10 +118,13 @@ void RecoveryRecords::WriteRemovals(StoreRecords& records) {
 }
 
 void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
+  if (update.is_complete()) requests_.clear();
+  for (const pb::RequestRecord& record : update.requests()) AppendRequestRecord(requests_, record);
   for (StoreRecords& records : store_records_) {
     if (records.store.GetId() == 0) continue;
     UpdateHints(records, update);
     UpdateHistory(records, update);
+    records.request_table.MarkChanges(update);
     for (const uint64_t serial : update.revoked_serials()) {
       records.have_removals_changed |= records.revoked_serials.insert(serial).second;
     }
@@ -162,14 +166,17 @@ void RecoveryRecords::DropAbsentDisks(StoreRecords& records) {
   }
 }
 
-void RecoveryRecords::WriteChanges(StoreRecords& records) {
+bool RecoveryRecords::WriteChanges(StoreRecords& records) {
   WriteRemovals(records);
+  // Otherwise the repetition of a forgotten request could destroy what these disk records add.
+  if (!records.request_table.WriteChanges(requests_)) return false;
   std::erase_if(records.changed_keys, [&](uint32_t key) {
     pb::DiskRecords message;
     for (const auto& [id, record] : records.disks[key]) message.add_records(record);
     if (message.records().empty()) records.disks.erase(key);
     return records.disk_table.PutValue(key, message.SerializeAsString()).ok();
   });
+  return records.changed_keys.empty() && !records.have_removals_changed;
 }
 
 void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, const pb::Hello& peer,
@@ -217,8 +224,7 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   } else {
     // An update that concerned none of its disks is otherwise recorded lazily.
     records.store.GetProperties().Save();
-    WriteChanges(records);
-    if (!records.changed_keys.empty() || records.have_removals_changed) {
+    if (!WriteChanges(records)) {
       status = absl::ResourceExhaustedError("the device has not stored its last map update");
     }
   }
@@ -254,6 +260,7 @@ Task<Status> RecoveryRecords::ListInventory(StoreRecords& records, pb::StoreInve
     // The disk's other stores have a copy of a damaged record.
     if (value.ok()) inventory.mutable_disks()->MergeFromString(*value);
   }
+  co_await records.request_table.ListRecords(inventory);
   co_return store.GetHealth();
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "metadata/commands/changed_disks.h"
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/commands/credential_commands.h"
@@ -229,6 +230,36 @@ std::optional<uint64_t> FindCreationKey(const GlobalState& state, const pb::Admi
   return state.FindDisk(deletion.disk())->FindSnapshot(deletion.snapshot())->idempotency_key();
 }
 
+// Runs `mutation`, and remembers the key of `command` with the changes that make up its effect.
+void ApplyRequest(GlobalState& state, const pb::Command::Admin& command, const Mutation& mutation) {
+  const pb::AdminRequest& request =
+      command.has_finished_request() ? command.finished_request() : command.request();
+  pb::RequestRecord record;
+  record.set_epoch(state.epoch);
+  const std::optional<uint64_t> creation_key = FindCreationKey(state, command.request());
+  if (creation_key && !state.HasSeenKey(*creation_key)) {
+    record.set_idempotency_key(*creation_key);
+    state.RememberRequest(record);
+  }
+  record.set_idempotency_key(command.request().idempotency_key());
+  if (command.request().has_delete_disk()) {
+    pb::RequestRecord::DiskChange& change = *record.add_changes();
+    change.set_disk(state.disk_ids.at(request.delete_disk().name()));
+    change.set_epoch(state.epoch);
+  }
+  mutation(state);
+  for (const std::string& name : ListChangedDisks(request)) {
+    const DiskState* disk = state.FindDisk(name);
+    if (disk == nullptr) continue;
+    pb::RequestRecord::DiskChange& change = *record.add_changes();
+    change.set_disk(disk->record.id());
+    change.set_epoch(disk->record.epoch());
+  }
+  // Every store records revocations.
+  record.set_needs_backup(record.changes().empty() && !request.has_revoke_credentials());
+  state.RememberRequest(std::move(record));
+}
+
 }  // namespace
 
 pb::Command MakeAdminCommand(const pb::AdminRequest& request) {
@@ -250,11 +281,8 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
   if (state.HasSeenKey(key)) return Mutation();
   PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));
   if (!mutation) return mutation;
-  const std::optional<uint64_t> creation_key = FindCreationKey(state, command.request());
-  return Mutation([key, creation_key, mutation = std::move(mutation)](GlobalState& target) {
-    mutation(target);
-    if (creation_key && !target.HasSeenKey(*creation_key)) target.RememberKey(*creation_key);
-    target.RememberKey(key);
+  return Mutation([&command, mutation = std::move(mutation)](GlobalState& target) {
+    ApplyRequest(target, command, mutation);
   });
 }
 

@@ -68,6 +68,8 @@ void KeepPendingSnapshot(GlobalState& state, pb::DiskRecord& record) {
   state.AddEvent(fmt::format("snapshot {0}@{1} may be unfinished, and is now {0}@{2}",
                              record.name(), snapshot.name(), name));
   snapshot.set_name(name);
+  // A repetition must not take it for the finished snapshot.
+  snapshot.clear_idempotency_key();
   snapshot.set_is_pending(false);
 }
 

@@ -12,6 +12,7 @@
 #include "metadata/recovery/fork_resolver.h"
 #include "metadata/recovery/member_selection.h"
 #include "metadata/recovery/missing_stores.h"
+#include "metadata/recovery/request_rebuilder.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -261,6 +262,7 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     disk->second.stated_slot_count = slot_count;
   }
   if (!disks.empty()) AddPlaceholderIfNeeded(state);
+  RebuildRequests(state, stores, disks);
   return RebuildDisks(state, store_evidence, std::move(disks));
 }
 

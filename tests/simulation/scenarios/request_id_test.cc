@@ -1,6 +1,6 @@
 // A request with a --request-id is applied once, also across a metadata recovery.
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -9,6 +9,8 @@ namespace {
 
 class RequestIdTest : public RecoveryScenario {
  protected:
+  using RecoveryScenario::RecoveryScenario;
+
   static constexpr uint64_t kKey = 77;
   static constexpr const char* kCreation = "name: 'other' size_bytes: 4096";
   static constexpr const char* kSnapshot = "disk: 'disk' snapshot: 'daily'";
@@ -132,11 +134,58 @@ TEST_F(RequestIdTest, RetryOfAnOverlappingCreationWithAnIdWaitsForTheNewLeadersB
   ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
 }
 
-TEST_F(RequestIdTest, KnownBugRetryOfAnOverlappingCreationWithoutAnIdSkipsTheBackup) {
+TEST_F(RequestIdTest, DeletionKeepsAnOverlappingCreationWithoutAnIdAfterAChangeOfLeader) {
   ASSERT_NO_FATAL_FAILURE(
       OverlapRequestsAndRecover(/*kills_leader=*/true, /*has_creation_id=*/false));
-  const Status status = cluster_.CallAdmin("show_disk", "name: 'other'").status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "unknown disk");
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
+}
+
+TEST_F(RequestIdTest, DetachKeepsANewerAttachmentAfterAChangeOfLeaderAndARecovery) {
+  const std::string attachment = "name: 'disk' gateway: 'gateway-0'";
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  ASSERT_OK(CallWithKey("detach_disk", attachment));
+  cluster_.FindLeader()->Kill();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
+  RecoverAndRepeat("detach_disk", attachment);
+  EXPECT_EQ(ShowDisk().attachments_size(), 1);
+}
+
+TEST_F(RequestIdTest, KeysSurviveRestartsAndTwoRecoveriesWithoutABackup) {
+  ASSERT_OK(CallWithKey("limit_disk", "name: 'disk' iops: 1000"));
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 2000"));
+  for (int index = 0; index < 2; ++index) {
+    StopMetadata();
+    RestartServersAndGateways();
+    ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("limit_disk", "name: 'disk' iops: 1000"));
+    EXPECT_EQ(ShowDisk().limits().iops(), 2000);
+  }
+}
+
+TEST_F(RequestIdTest, RetryWithoutAnIdSucceedsAcrossARecovery) {
+  ASSERT_OK(CallWithKey("create_disk", kCreation, kKey, /*has_request_id=*/false));
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(CallWithKey("create_disk", kCreation, kKey, /*has_request_id=*/false));
+}
+
+TEST_F(RequestIdTest, RepeatedTrustCoversNoLaterStartOfAMetadataServer) {
+  const auto reboot_beside_dead_servers = [&] {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+    GetMetadata(0).Start();
+    GetMetadata(1).Start();
+    GetStorage(0).Start();
+    simulation_.RunFor(10s);
+  };
+  const std::string names = "names: ['metadata-0', 'metadata-1']";
+  reboot_beside_dead_servers();
+  ASSERT_FALSE(cluster_.CallAdmin("list_disks", "", 1s).ok());
+  ASSERT_OK(CallWithKey("trust_servers", names));
+  ASSERT_OK(cluster_.CallAdmin("list_disks", "", 1s));
+  reboot_beside_dead_servers();
+  ASSERT_OK(CallWithKey("trust_servers", names));
+  EXPECT_FALSE(cluster_.CallAdmin("list_disks", "", 1s).ok());
+  ASSERT_OK(CallWithKey("trust_servers", names, kKey + 2));
+  ASSERT_OK(cluster_.CallAdmin("list_disks", "", 1s));
 }
 
 TEST_F(RequestIdTest, DetachKeepsANewerAttachmentAfterARecovery) {
@@ -194,6 +243,39 @@ TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterADeletion) {
   ASSERT_OK(cluster_.CallAdmin("delete_snapshot", kSnapshot));
   ASSERT_OK(CallWithKey("create_snapshot", kSnapshot));
   EXPECT_EQ(ShowDisk().snapshots_size(), 0);
+}
+
+class UndoneRequestTest : public RequestIdTest {
+ protected:
+  UndoneRequestTest() : RequestIdTest({.storage_count = 6}, /*slot_count=*/2) {}
+};
+
+TEST_F(UndoneRequestTest, RepetitionIsRefusedIfOnlyItsKeyHasSurvived) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  simulation_.RunFor(25s);
+  const std::vector<StorageNode*> homes = ListReplicas("current");
+  for (StorageNode* home : homes) home->Pause();
+  std::optional<Status> deletion;
+  auto tasks = std::make_unique<TaskScope>();
+  tasks->Spawn(SendRequest(MakeKeyedRequest("delete_disk", "name: 'disk'", kKey, true), deletion));
+  simulation_.RunFor(50ms);
+  // The other servers receive the key with the new disk.
+  std::optional<Status> creation;
+  tasks->Spawn(SendRequest(MakeAdminRequest("create_disk", "name: 'disk' size_bytes: 4096"),
+                           creation));
+  simulation_.RunFor(200ms);
+  ASSERT_FALSE(deletion.has_value());
+  tasks.reset();
+  DestroyMetadata();
+  for (StorageNode* home : homes) {
+    home->Kill();
+    home->Start();
+  }
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  EXPECT_THAT(GetMessage(CallWithKey("delete_disk", "name: 'disk'")),
+              ::testing::HasSubstr("may have undone"));
+  EXPECT_EQ(ShowDisk().size_bytes(), 4096);
 }
 
 }  // namespace

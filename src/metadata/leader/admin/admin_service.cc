@@ -11,6 +11,7 @@
 #include "metadata/commands/restore_commands.h"
 #include "metadata/leader/admin/client_listing.h"
 #include "metadata/leader/admin/removal_checks.h"
+#include "metadata/leader/admin/request_keys.h"
 #include "metadata/leader/admin/server_trust.h"
 #include "metadata/leader/admin/snapshot_usage.h"
 #include "metadata/leader/capacity/capacity_admission.h"
@@ -135,11 +136,6 @@ Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
   co_return absl::OkStatus();
 }
 
-bool IsRepeatable(const GlobalState& state, const pb::AdminRequest& request) {
-  return request.has_request_id() && state.feature_level >= kFeatureLevelV06 &&
-         !request.has_measure_load() && !request.has_scrub_disk();
-}
-
 // Also if it or its disk has been renamed.
 bool HasFinishedSnapshot(const GlobalState& state, uint64_t key) {
   for (const auto& [id, disk] : state.disks) {
@@ -163,6 +159,7 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
   PETAL_CO_RETURN_IF_ERROR(
       CheckFeatureLevel(GetRequiredFeature(request), context_.state.feature_level));
+  PETAL_CO_RETURN_IF_ERROR(CheckNotUndone(context_.state, request));
   if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
   Status status = AnswerQuery(request, *response.mutable_admin());
@@ -221,7 +218,7 @@ Task<Status> AdminService::DispatchOnce(const pb::AdminRequest& request,
     if (request.has_replace_metadata_server())
       PETAL_CO_RETURN_IF_ERROR(co_await AdmitReplacement(request));
     PETAL_CO_RETURN_IF_ERROR(co_await Dispatch(request, response));
-    co_return co_await RememberKey(key);
+    co_return co_await RememberKey(context_, key, request);
   }
   if (IsCompleteOnceRemembered(request)) co_return absl::OkStatus();
   Status status;
@@ -236,23 +233,13 @@ Task<Status> AdminService::DispatchOnce(const pb::AdminRequest& request,
   co_return absl::OkStatus();
 }
 
-Task<Status> AdminService::RememberKey(uint64_t key) {
-  if (context_.state.HasSeenKey(key)) co_return absl::OkStatus();
-  // For every member from feature level 3, trust in no server only records the key.
-  pb::AdminRequest request;
-  request.set_idempotency_key(key);
-  request.mutable_trust_servers();
-  co_return co_await context_.log.Commit(MakeAdminCommand(request));
-}
-
-// The replacement is no command of the state machine, and can end this leadership. So a second key
-// records that the request has started.
+// The replacement is no command of the state machine, and can end this leadership.
 Task<Status> AdminService::AdmitReplacement(const pb::AdminRequest& request) {
-  const uint64_t start_key = ~request.idempotency_key();
+  const uint64_t start_key = GetStartKey(request);
   if (context_.state.HasSeenKey(start_key)) co_return absl::OkStatus();
   PETAL_CO_RETURN_IF_ERROR(CheckIsMetadataServer(reporter_.DescribeCluster(),
                                                  request.replace_metadata_server().old_address()));
-  co_return co_await RememberKey(start_key);
+  co_return co_await RememberKey(context_, start_key, request);
 }
 
 Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {

@@ -33,7 +33,6 @@ class AdminService {
   // As Dispatch, for a request that has a --request-id.
   Task<Status> DispatchOnce(const pb::AdminRequest& request, pb::AdminResponse& response);
   // Makes GlobalState::HasSeenKey true for `key`.
-  Task<Status> RememberKey(uint64_t key);
   // Refuses an address that was no member when `request` first arrived.
   Task<Status> AdmitReplacement(const pb::AdminRequest& request);
   Task<Status> Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response);

@@ -29,7 +29,7 @@ auto SummarizeDirectory(const GlobalState& state) {
     rollback_epoch = std::max(rollback_epoch, boot.trusted_since);
   return std::tuple(gateway_count, rollback_epoch, state.last_store_id, state.stores.size(),
                     state.last_disk_id, state.disks.size(), state.revoked_serials.size(),
-                    state.absent_replicas.GetConflicts().size());
+                    state.absent_replicas.GetConflicts().size(), state.feature_level);
 }
 
 size_t CountConnectedServers(const ServerSessions& servers) {
@@ -84,7 +84,7 @@ Task<> BackupWriter::RunBackups() {
     const auto directory = SummarizeDirectory(state);
     const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
     if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&
-        !lacks_copies && !unsaved_requests_.HasUnsavedRequest())
+        !lacks_copies)
       continue;
     const std::string backup =
         EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers);
@@ -104,7 +104,6 @@ Task<> BackupWriter::RunBackups() {
 
 // One at a time, because a store drops its former backup at the first chunk.
 Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
-  const std::deque<uint64_t> keys = context_.state.idempotency_keys;
   const Semaphore::Permit lock = co_await write_lock_.Acquire();
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
@@ -117,7 +116,6 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     if (!status.ok()) continue;
     used_servers.insert(server);
     saved_epoch_ = epoch;
-    unsaved_requests_.SetSavedKeys(keys);
     AnswerRequests(epoch, /*is_saved=*/true);
   }
   co_return used_servers.size();

@@ -4,7 +4,6 @@
 #include <map>
 #include <string>
 
-#include "metadata/leader/admin/unsaved_requests.h"
 #include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/sessions/server_sessions.h"
 #include "runtime/semaphore.h"
@@ -20,7 +19,6 @@ class BackupWriter {
   Future<bool> RequestBackup();
   // As above, but waits for all copies that can be written.
   Task<bool> RequestAllCopies();
-  UnsavedRequests& GetUnsavedRequests() { return unsaved_requests_; }
 
  private:
   // Completes the requests for states up to `epoch`.
@@ -37,7 +35,6 @@ class BackupWriter {
   const StoreMonitor& monitor_;
   ServerSessions& servers_;
   Epoch saved_epoch_ = 0;
-  UnsavedRequests unsaved_requests_{context_.state};
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;
   // Held while the copies of a backup are written.

@@ -1,9 +1,8 @@
 #include "metadata/leader/admin/command_confirmation.h"
 
 #include <algorithm>
-#include <optional>
 
-#include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/changed_disks.h"
 #include "metadata/rules/command_witnesses.h"
 
 namespace petal {
@@ -15,35 +14,11 @@ constexpr size_t kMaxAskedServerCount = 4;
 constexpr Duration kClientTimeout = 1s;
 constexpr Duration kLastVoteTimeout = 100ms;
 
-// Returns the name of the disk that `request` changes, "" if it changes another part of the global
-// state, and nothing if it needs no confirmation.
-std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
-  if (request.has_create_disk()) return request.create_disk().name();
-  if (request.has_resize_disk()) return request.resize_disk().name();
-  if (request.has_limit_disk()) return request.limit_disk().name();
-  if (request.has_set_disk()) return request.set_disk().name();
-  if (request.has_publish_disk()) return request.publish_disk().name();
-  if (const std::string& name = request.rename_disk().name(); GetDiskName(name) != name)
-    return GetDiskName(name);
-  if (request.has_rename_disk()) return request.rename_disk().new_name();
-  if (request.has_flatten_disk()) return request.flatten_disk().name();
-  if (request.has_delete_disk()) return request.delete_disk().name();
-  if (request.has_recover_disk()) return request.recover_disk().name();
-  if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
-  if (request.has_detach_disk()) return GetDiskName(request.detach_disk().name());
-  if (request.has_detach_unused_disk()) return GetDiskName(request.detach_unused_disk().name());
-  if (request.has_create_snapshot()) return request.create_snapshot().disk();
-  if (const auto& members = request.create_snapshot_group().members(); !members.empty())
-    return members.begin()->disk();
-  if (request.has_begin_restore()) return request.begin_restore().disk();
-  if (request.has_finish_restore()) return request.finish_restore().disk();
-  if (request.has_cancel_snapshot()) return request.cancel_snapshot().disk();
-  if (request.has_delete_snapshot()) return request.delete_snapshot().disk();
-  if (request.has_revoke_credentials() || request.has_drain_server() ||
-      request.has_drain_device() || request.has_remove_server()) {
-    return "";
-  }
-  return std::nullopt;
+// Returns whether `request` changes a part of the global state that is no disk, and that a metadata
+// recovery must keep.
+bool ChangesMembership(const pb::AdminRequest& request) {
+  return request.has_revoke_credentials() || request.has_drain_server() ||
+         request.has_drain_device() || request.has_remove_server();
 }
 
 std::vector<StoreId> ListDiskStores(const GlobalState& state, const std::string& name) {
@@ -162,48 +137,30 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      std::shared_ptr<Channel> client, pb::AdminRequest request,
                                      Task<CallResult> handler) {
   const GlobalState& state = context.state;
-  const std::optional<std::string> disk_name = GetChangedDiskName(request);
-  UnsavedRequests& unsaved_requests = backups.GetUnsavedRequests();
-  if (!disk_name) {
+  const std::vector<std::string> disk_names = ListChangedDisks(request);
+  if (disk_names.empty() && !ChangesMembership(request)) {
     CallResult result = co_await handler;
-    // A query gets no entry, which could evict that of a change.
-    if (state.HasSeenKey(request.idempotency_key())) unsaved_requests.AddRequest(request);
+    // These requests must work without storage servers, so only their keys are saved, if possible.
+    if (result.ok() && request.has_request_id() && state.HasSeenKey(request.idempotency_key())) {
+      const bool is_saved = co_await backups.RequestAllCopies();
+      if (!is_saved) co_await RecordEpochOnWitnesses(context, monitor, sessions, 1);
+    }
     co_return result;
   }
-  BackupNeed need = unsaved_requests.GetBackupNeed(request);
-  bool has_backup_failed = false;
-  if (need != BackupNeed::kNone) {
-    const bool is_saved = co_await backups.RequestBackup();
-    has_backup_failed = !is_saved;
-    if (!is_saved && need == BackupNeed::kRequired) {
-      co_return absl::UnavailableError(
-          "no device has saved the request ID of an earlier change to this name; free some space, "
-          "or check `petal status`");
-    }
-  }
-  unsaved_requests.AddRequest(request);
+  const std::string disk_name = disk_names.empty() ? "" : disk_names.front();
   const CallResult answer = co_await client->Call(
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
     co_return absl::UnavailableError("the request was delayed, and is not executed");
-  std::vector<StoreId> candidates = ListDiskStores(state, *disk_name);
+  std::vector<StoreId> candidates = ListDiskStores(state, disk_name);
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
-  need = unsaved_requests.GetBackupNeedAfterCommit(request);
-  if (need == BackupNeed::kRequired || (need == BackupNeed::kPreferred && !has_backup_failed)) {
-    const bool is_saved = co_await backups.RequestBackup();
-    if (!is_saved && need == BackupNeed::kRequired) {
-      co_return absl::UnavailableError(
-          "the change is committed, but no device has saved the latest request IDs; free some "
-          "space, or check `petal status`");
-    }
+  for (size_t index = 1; index < disk_names.size(); ++index) {
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await ConfirmDiskRecord(context, monitor, sessions, backups, disk_names[index]));
   }
-  for (int index = 1; index < request.create_snapshot_group().members_size(); ++index) {
-    const std::string& name = request.create_snapshot_group().members(index).disk();
-    PETAL_CO_RETURN_IF_ERROR(co_await ConfirmDiskRecord(context, monitor, sessions, backups, name));
-  }
-  if (!request.has_delete_disk()) candidates = ListDiskStores(state, *disk_name);
+  if (!request.has_delete_disk()) candidates = ListDiskStores(state, disk_name);
   // Every store records revocations.
   if (request.has_revoke_credentials() && ChooseStores(monitor, sessions, candidates).empty()) {
     for (const auto& [id, store] : state.stores) candidates.push_back(id);

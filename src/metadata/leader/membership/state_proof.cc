@@ -9,6 +9,7 @@
 
 #include "base/coverage.h"
 #include "metadata/leader/admin/command_confirmation.h"
+#include "metadata/leader/admin/request_keys.h"
 #include "metadata/recovery/surveyed_store.h"
 #include "metadata/rules/command_witnesses.h"
 #include "metadata/rules/store_relation.h"
@@ -262,41 +263,57 @@ bool StateProof::HasRedundantRunningServers() const {
          std::none_of(state.stores.begin(), state.stores.end(), has_restarted);
 }
 
-Status StateProof::TakeTrustedMembers(pb::AdminRequest& request) {
+Status StateProof::CheckTrustable(const std::string& address) const {
   const std::vector<paxos::MemberStatus> members = log_.ListMembers();
+  const auto member = std::ranges::find(members, address, &paxos::MemberStatus::address);
+  if (member == members.end()) {
+    return absl::NotFoundError(
+        fmt::format("unknown metadata server {:?}; `petal status` lists them", address));
+  }
+  if (!member->is_reachable) {
+    return absl::UnavailableError(fmt::format(
+        "metadata server {} is unreachable, and only its present start can be trusted", address));
+  }
+  if (member->is_old_image && !log_.IsProven()) {
+    return MakeRollbackError("the host of metadata server " + address);
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> StateProof::TakeTrustedMembers(pb::AdminRequest& request) {
+  const GlobalState& state = context_.state;
   std::set<std::string> addresses;
   for (std::string& name : std::exchange(*request.mutable_trust_servers()->mutable_names(), {})) {
     name = ResolveMemberName(context_, std::move(name));
     if (!absl::StrContains(name, ':')) {
       request.mutable_trust_servers()->add_names(std::move(name));
-      continue;
+    } else if (!state.HasSeenKey(request.idempotency_key())) {
+      PETAL_CO_RETURN_IF_ERROR(CheckTrustable(name));
+      addresses.insert(std::move(name));
     }
-    const auto member = std::ranges::find(members, name, &paxos::MemberStatus::address);
-    if (member == members.end()) {
-      return absl::NotFoundError(
-          fmt::format("unknown metadata server {:?}; `petal status` lists them", name));
-    }
-    if (!member->is_reachable) {
-      return absl::UnavailableError(fmt::format(
-          "metadata server {} is unreachable, and only its present start can be trusted", name));
-    }
-    if (member->is_old_image && !log_.IsProven()) {
-      return MakeRollbackError("the host of metadata server " + name);
-    }
-    addresses.insert(std::move(name));
   }
-  if (log_.IsProven() || addresses.empty()) return absl::OkStatus();
-  PETAL_RETURN_IF_ERROR(CheckNotContradicted());
-  if (round_ != log_.GetProofRound()) {
-    return absl::UnavailableError("a metadata server has just started");
+  if (log_.IsProven() || addresses.empty()) co_return absl::OkStatus();
+  PETAL_CO_RETURN_IF_ERROR(CheckNotContradicted());
+  const auto round = log_.GetProofRound();
+  if (round_ != round) co_return absl::UnavailableError("a metadata server has just started");
+  if (IsRepeatable(state, request) && !std::ranges::includes(trusted_members_, addresses)) {
+    const bool has_started = state.HasSeenKey(GetStartKey(request));
+    PETAL_CO_RETURN_IF_ERROR(co_await RememberKey(context_, GetStartKey(request), request));
+    if (log_.IsProven()) co_return absl::OkStatus();
+    if (has_started || round != log_.GetProofRound()) {
+      co_return absl::FailedPreconditionError(
+          "this request was interrupted, and a metadata server may have started since; to trust "
+          "its present start, use a new --request-id");
+    }
+    PETAL_CO_RETURN_IF_ERROR(CheckNotContradicted());
   }
   trusted_members_.merge(addresses);
-  if (!std::ranges::includes(trusted_members_, ListRestartedMembers())) return absl::OkStatus();
+  if (!std::ranges::includes(trusted_members_, ListRestartedMembers())) co_return absl::OkStatus();
   MarkCovered("metadata.state_trusted");
   log_.MarkProven();
   context_.log.AddEvent(
       fmt::format("an operator trusted the metadata servers {}", JoinNames(trusted_members_)));
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
 Status StateProof::AdmitRequest(const pb::AdminRequest& request) const {

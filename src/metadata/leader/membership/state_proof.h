@@ -25,8 +25,9 @@ class StateProof {
   StateProof(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
              GatewaySessions& gateways);
 
-  // Applies and removes the metadata servers that a trust_servers `request` names.
-  Status TakeTrustedMembers(pb::AdminRequest& request);
+  // Applies and removes the metadata servers that a trust_servers `request` names. A repetition
+  // applies none.
+  Task<Status> TakeTrustedMembers(pb::AdminRequest& request);
   // Returns Unavailable if the answer to `request` could be wrong.
   Status AdmitRequest(const pb::AdminRequest& request) const;
   void AddProblems(ProblemSet& problems) const;
@@ -34,6 +35,8 @@ class StateProof {
   void AddNotices(pb::AdminResponse& response) const;
 
  private:
+  // Fails unless the present start of the member at `address` can be trusted.
+  Status CheckTrustable(const std::string& address) const;
   Task<> RunChecks();
   Task<> RecordTerm();
   // Yields whether two storage servers, or the only one, have recorded an epoch of this round. If a

@@ -444,6 +444,9 @@ void ServerSessions::SendUpdate(ServerSession& session) {
     *update.mutable_store_directory() = directory_;
     session.sent_directory_epoch = directory_.epoch();
   }
+  update.mutable_requests()->Add(
+      std::ranges::upper_bound(state.request_records, known_epoch, {}, &pb::RequestRecord::epoch),
+      state.request_records.end());
   update.set_installation_id(state.installation_id);
   update.set_view_key(state.view_key);
   update.set_last_store_id(state.last_store_id);
