@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -33,9 +31,9 @@ TEST_F(CommandConfirmationTest, CommandDuringAnOutageSurvivesTheLossOfTheDisksOt
   ASSERT_OK(ShowRenamedDisk());
 }
 
-TEST_F(CommandConfirmationTest, KnownBugCommandBeforeAnOutageIsDetectedHasOneRecord) {
+TEST_F(CommandConfirmationTest, CommandBeforeAnOutageIsDetectedSurvivesTheSameLoss) {
   ASSERT_NO_FATAL_FAILURE(RenameAndRecover(0s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ShowRenamedDisk(), absl::OkStatus()), "unknown disk");
+  ASSERT_OK(ShowRenamedDisk());
 }
 
 class HungServerConfirmationTest : public RecoveryScenario {

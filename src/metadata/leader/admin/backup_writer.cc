@@ -56,12 +56,6 @@ Future<bool> BackupWriter::RequestBackup() {
   return is_saved;
 }
 
-Task<bool> BackupWriter::RequestAllCopies() {
-  const bool is_saved = co_await RequestBackup();
-  const Semaphore::Permit lock = co_await write_lock_.Acquire();
-  co_return is_saved;
-}
-
 void BackupWriter::AnswerRequests(Epoch epoch, bool is_saved) {
   while (!requests_.empty() && requests_.begin()->first <= epoch) {
     requests_.extract(requests_.begin()).mapped()(is_saved);
@@ -91,8 +85,8 @@ Task<> BackupWriter::RunBackups() {
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
     const Epoch epoch = state.epoch;
     copy_count = co_await WriteCopies(backup, epoch);
+    AnswerRequests(epoch, /*is_saved=*/copy_count != 0);
     if (copy_count == 0) {
-      AnswerRequests(epoch, /*is_saved=*/false);
       co_await Sleep(context_.node.loop, kFailureDelay);
       continue;
     }
@@ -104,7 +98,6 @@ Task<> BackupWriter::RunBackups() {
 
 // One at a time, because a store drops its former backup at the first chunk.
 Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
-  const Semaphore::Permit lock = co_await write_lock_.Acquire();
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
   while (used_servers.size() < kCopyCount && tried_stores.size() < 16 * kCopyCount) {
@@ -115,6 +108,7 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     const Status status = co_await WriteCopy(store, backup, epoch);
     if (!status.ok()) continue;
     used_servers.insert(server);
+    if (used_servers.size() < 2) continue;
     saved_epoch_ = epoch;
     AnswerRequests(epoch, /*is_saved=*/true);
   }

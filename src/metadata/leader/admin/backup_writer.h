@@ -6,7 +6,6 @@
 
 #include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/sessions/server_sessions.h"
-#include "runtime/semaphore.h"
 
 namespace petal {
 
@@ -15,10 +14,9 @@ class BackupWriter {
  public:
   BackupWriter(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers);
 
-  // Yields whether a store has made a backup durable that contains the present state.
+  // Yields whether a backup with the present state is durable, once two servers have it or no
+  // further copy can be written.
   Future<bool> RequestBackup();
-  // As above, but waits for all copies that can be written.
-  Task<bool> RequestAllCopies();
 
  private:
   // Completes the requests for states up to `epoch`.
@@ -34,11 +32,10 @@ class BackupWriter {
   LeaderContext& context_;
   const StoreMonitor& monitor_;
   ServerSessions& servers_;
+  // Of the last backup that has reached two servers.
   Epoch saved_epoch_ = 0;
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;
-  // Held while the copies of a backup are written.
-  Semaphore write_lock_{context_.node.loop, 1};
   std::function<void(bool)> wake_;
   TaskScope tasks_;
 };

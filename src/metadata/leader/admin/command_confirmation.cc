@@ -104,11 +104,16 @@ Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.
   bool is_confirmed = context.state.stores.empty();
-  // A recovery may lack the only running server of a disk. Full devices take no backup, though.
-  const bool prefers_backup = stores.size() == 1 && HasTwoServers(context, monitor, sessions);
-  if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
-  if (prefers_backup) co_await backups.RequestAllCopies();
+  // A recovery may lack any one server.
+  const size_t server_count = HasTwoServers(context, monitor, sessions) ? 2 : 1;
+  if (!is_confirmed)
+    is_confirmed = co_await RequestConfirmation(context, sessions, stores, server_count);
   if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
+  // Full devices take no backup.
+  if (!is_confirmed) {
+    is_confirmed = co_await RequestConfirmation(context, sessions,
+                                                ChooseStores(monitor, sessions, candidates), 1);
+  }
   if (!is_confirmed) {
     co_return absl::UnavailableError(
         "the change is committed, but no storage server has confirmed it; check `petal status`");
@@ -142,7 +147,7 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
     CallResult result = co_await handler;
     // These requests must work without storage servers, so only their keys are saved, if possible.
     if (result.ok() && request.has_request_id() && state.HasSeenKey(request.idempotency_key())) {
-      const bool is_saved = co_await backups.RequestAllCopies();
+      const bool is_saved = co_await backups.RequestBackup();
       if (!is_saved) co_await RecordEpochOnWitnesses(context, monitor, sessions, 1);
     }
     co_return result;
