@@ -150,6 +150,47 @@ def test_raw_file_system_is_accepted_whatever_its_label(cluster, raw_path):
     assert read_disk(cluster, "vm") == raw_path.read_bytes()
 
 
+def make_volume(fields):
+    """Returns IMAGE, with a first block of zeros and each (offset, format, value...) of fields."""
+    image = bytearray(bytes(128 * KIB) + IMAGE[128 * KIB:])
+    for offset, layout, *values in fields:
+        struct.pack_into(layout, image, offset, *values)
+    return image
+
+
+# The fields that give the size of IMAGE.
+SUPERBLOCKS = {
+    "xfs": [(0, ">4sIQ", b"XFSB", 4096, 1024)],
+    "btrfs": [(0x10040, "8s", b"_BHRfS_M"), (0x100d1, "<Q", 4 * MIB)],
+    "f2fs": [(1024, "<I12xI16xQ", 0xf2f52010, 12, 1024)],
+    "fat16": [(11, "<H6xH", 512, 8192), (54, "5s", b"FAT16")],
+    "fat32": [(11, "<H19xI", 512, 8192), (82, "5s", b"FAT32")],
+    "exfat": [(3, "8s", b"EXFAT   "), (72, "<Q28xB", 8192, 9)],
+    "ntfs": [(3, "<8sH27xQ", b"NTFS    ", 512, 8192)],
+    "iso": [(0x8000, "<6s74xI44xH", b"\1CD001", 2048, 2048)],
+    "squashfs": [(0, "<4s24xH10xQ", b"hsqs", 4, 4 * MIB)],
+    "erofs": [(1024, "<I8xB23xI", 0xe0f5e1e2, 12, 1024)],
+    "lvm": [(512, "<8s12xI8s32xQ", b"LABELONE", 32, b"LVM2 001", 4 * MIB)],
+}
+
+
+def test_image_that_is_shorter_than_its_superblock_says_is_refused(cluster, raw_path):
+    run_checked("mkfs.ext4", "-q", "-F", raw_path)
+    images = {name: make_volume(fields) for name, fields in SUPERBLOCKS.items()}
+    images["ext4"] = raw_path.read_bytes()
+    for name, image in images.items():
+        # The zeros before the superblock become a hole.
+        with raw_path.open("wb") as file:
+            start = (len(image) - len(image.lstrip(b"\0"))) // (4 * KIB) * (4 * KIB)
+            file.seek(start)
+            file.write(image[start:-512])
+        check_refusal(cluster, raw_path, f"its superblock needs {len(IMAGE)}")
+        raw_path.write_bytes(image)
+        cluster.run("disk", "import", raw_path, name)
+    raw_path.write_bytes(images["ext4"][:-512])
+    cluster.run("disk", "import", raw_path, "vm", "--raw")
+
+
 def test_gpt_with_sectors_of_4_kib_gives_the_size(cluster, raw_path):
     header = (bytes(510) + b"\x55\xaa").ljust(4 * KIB, b"\0") + struct.pack(
         "<8s24xQ", b"EFI PART", len(IMAGE) // (4 * KIB) - 1)

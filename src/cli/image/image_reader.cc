@@ -14,6 +14,7 @@
 #include "cli/image/image_format.h"
 #include "cli/image/interruption.h"
 #include "cli/image/partition_table.h"
+#include "cli/image/volume_size.h"
 
 namespace petal {
 
@@ -70,15 +71,17 @@ StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
   }
   if (size >= min_size_) return Chunk{size};
   return absl::InvalidArgumentError(
-      fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add {} "
+      fmt::format("{} is truncated: it has {} bytes, and its {} needs {}; add {} "
                   "to import it anyway",
-                  path_.string(), size, min_size_, size_ ? "--raw" : "--raw and --expected-size"));
+                  path_.string(), size, min_size_source_, min_size_,
+                  size_ ? "--raw" : "--raw and --expected-size"));
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   if (size_) {
-    // A block device does not support SEEK_DATA.
-    const off_t next = lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
+    // A block device does not support SEEK_DATA. A superblock can follow a hole in the first chunk.
+    const off_t next =
+        offset_ == 0 ? 0 : lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
     if (next >= 0) offset_ = std::max<uint64_t>(offset_, next / kBlockSize * kBlockSize);
     if (offset_ >= *size_ || (next < 0 && errno == ENXIO)) return EndImage(*size_);
     max_length = std::min(max_length, *size_ - offset_);
@@ -101,6 +104,10 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   if (length == 0) return EndImage(offset_);
   if (offset_ == 0 && (!assume_raw_ || has_size_of_partition_table_)) {
     min_size_ = GetPartitionedSize(chunk.data);
+    if (min_size_ == 0 && !has_size_of_partition_table_) {
+      min_size_ = GetVolumeSize(chunk.data);
+      min_size_source_ = "superblock";
+    }
     if (size_ && *size_ < min_size_) return EndImage(*size_);
   }
   offset_ += length;
