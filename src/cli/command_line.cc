@@ -9,6 +9,7 @@
 
 #include "base/parse.h"
 #include "cli/output.h"
+#include "cli/usage_error.h"
 #include "daemon/credential_files.h"
 #include "runtime/files.h"
 
@@ -172,7 +173,7 @@ int CommandLine::RunAction(const CLI::App& command) const {
     }
     if (status.ok()) return 0;
     PrintError(status, options_.json);
-    return kFailureExitCode;
+    return status.GetPayload(kUsageErrorPayload) ? kUsageExitCode : kFailureExitCode;
   }
   return ReportUsageError(command, fmt::format("expected a command ({})", ListSubcommands(command)),
                           options_.json);

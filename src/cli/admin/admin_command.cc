@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "cli/admin/admin_call.h"
+#include "cli/usage_error.h"
 #include "protocol/new_snapshots.h"
 
 namespace petal {
@@ -43,6 +44,8 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
   StatusOr<pb::AdminResponse> response = call(cluster, request, global.timeout);
   if (request.has_show_disk() && absl::IsNotFound(response.status()))
     return MakeMissingObjectError(GetMessage(response.status()));
+  if (absl::IsInvalidArgument(response.status()))
+    return MakeUsageError(GetMessage(response.status()));
   PETAL_RETURN_IF_ERROR(response.status());
   if (response->is_repetition()) *global.is_repetition = true;
   if (response->is_object_gone()) return MakeMissingObjectError("the request's object is gone");
@@ -58,7 +61,7 @@ std::string CheckPrintableName(const std::string& text) {
 StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name) {
   const size_t separator = name.find('@');
   if (separator == std::string::npos) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
   }
   pb::AdminRequest::CreateSnapshot parts;

@@ -2,6 +2,7 @@
 
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
+#include "cli/usage_error.h"
 #include "daemon/address.h"
 #include "protocol/metadata_members.h"
 #include "runtime/staged_file.h"
@@ -12,7 +13,7 @@ namespace {
 Status ReplaceMetadataServer(const GlobalOptions& global, const pb::AdminRequest& request) {
   const pb::AdminRequest::ReplaceMetadataServer& action = request.replace_metadata_server();
   if (action.old_address() == action.new_address()) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         "OLD and NEW are equal; to reuse an address, start its server with an empty data "
         "directory, and it rejoins by itself");
   }

@@ -11,6 +11,7 @@
 #include "cli/admin/format.h"
 #include "cli/local/node.h"
 #include "cli/progress.h"
+#include "cli/usage_error.h"
 
 namespace petal {
 namespace {
@@ -284,7 +285,7 @@ void AddMaintenanceCommand(CommandLine& command_line, CLI::App& group) {
       ->excludes(end);
   command.SetAction([&request, action, duration, end](const GlobalOptions& global) -> Status {
     if (end->count() == 0 && *duration < 1s)
-      return absl::InvalidArgumentError("give a --duration of at least 1s, or --end");
+      return MakeUsageError("give a --duration of at least 1s, or --end");
     action->set_duration_ms(*duration / 1ms);
     PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
     CommandOutput output{

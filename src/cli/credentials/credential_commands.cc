@@ -7,6 +7,7 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/credentials/authority.h"
+#include "cli/usage_error.h"
 #include "metadata/commands/commands.h"
 #include "protocol/authorization.h"
 #include "runtime/tls/tls_context.h"
@@ -78,7 +79,7 @@ StatusOr<std::vector<Identity>> SelectCredentials(const Authority& authority,
   }
   for (const Identity& identity : identities) {
     if (identity.role == identities[0].role) continue;
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("{} names both {} and {} credentials; add --role, or give a serial", selector,
                     identities[0].role, identity.role));
   }

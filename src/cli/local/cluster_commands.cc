@@ -7,6 +7,7 @@
 #include "cli/copies_option.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "cli/usage_error.h"
 
 namespace petal {
 namespace {
@@ -69,12 +70,12 @@ void AddShapeOptions(CLI::App& command, ClusterShape& shape) {
 Status StartCluster(const LocalCluster& cluster, const ClusterShape& shape, bool as_json) {
   const std::filesystem::path& directory = cluster.GetDirectory();
   if (shape.device_size < blockstore::kMinDeviceSize) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("--device-size of {} bytes is below the minimum of {}; add a unit, as in 4G",
                     shape.device_size, FormatSize(blockstore::kMinDeviceSize)));
   }
   if (shape.timing.expulsion_timeout == 0s) {
-    return absl::InvalidArgumentError("--expulsion-timeout must be above 0");
+    return MakeUsageError("--expulsion-timeout must be above 0");
   }
   const bool is_new = !cluster.IsCreated() && shape.server_count != 0;
   PETAL_RETURN_IF_ERROR(is_new ? cluster.Create(shape) : cluster.Start());
