@@ -1,11 +1,13 @@
-# E24: a clone is `ok` while its parent has a lost block (open)
+# E24: a clone was `ok` while its parent had a lost block
 
 **Found by** an independent tester (a model) of the OpenStack drivers.
 
-**Symptom.** Reads of that block fail, and `status` counts no disk at risk.
+**Symptom.** Reads of that block failed, and `status` counted no disk at risk.
 
-**Cause.** A clone's health includes its ancestors' segments, but not their damage.
+**Cause.** Damage lowered a disk's health only through its problem, after the health had been passed on to clones and counted.
 
-**Tried.** No fix yet.
+**Fix.** Damage is part of the disk's own health. So clones inherit it, and both count as at risk.
 
-**Test.** The expected failure `FaultBugTest.KnownBugCloneOfAParentWithALostBlockIsHealthy`.
+**Cost.** A clone that has overwritten the block is `degraded` too.
+
+**Test.** `FaultBugTest.CloneOfAParentWithALostBlockIsAtRisk`.
