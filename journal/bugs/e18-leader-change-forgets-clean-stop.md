@@ -1,11 +1,13 @@
-# E18: a change of leader turns a clean stop into a crash (open)
+# E18: a change of leader turned a clean stop into a crash
 
 **Found by** an independent tester (a model) of placement.
 
-**Symptom.** Re-mirroring starts after 2 minutes instead of 10.
+**Symptom.** Re-mirroring started after 2 minutes instead of 10.
 
-**Cause.** The new leader does not know of a stop that directly preceded the change.
+**Cause.** The leader recorded that a stop was announced only with the outage, up to 2 s after the server had exited.
 
-**Tried.** No fix yet.
+**Fix.** It commits that at the announcement, and so before the changes that hand the server's segments over.
 
-**Test.** The expected failure `FaultBugTest.KnownBugLeaderChangeTurnsACleanStopIntoACrash`.
+**Cost.** One commit for each stop.
+
+**Test.** `FaultBugTest.NewLeaderKnowsOfACleanStop`.
