@@ -607,6 +607,8 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
         AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(context_, monitor_, reporter_, store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
+  for (const StoreId store : state.server_stores.at(server->id()))
+    membership_.GetEarlyEvacuation().SkipDelayOfPeers(store);
   if (stores.empty() || server->is_draining()) co_return status;
   std::string event = fmt::format("an operator expelled {}", name);
   PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));
