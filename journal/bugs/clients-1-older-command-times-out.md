@@ -8,8 +8,12 @@
 
 **Fix.** The leader refuses the request with which each of those commands announces its gateway. The upgrade steps name the machines that run commands first.
 
-**Still open** (gateway-3, from an independent tester of this fix). The import and export of 0.5.0 announce no gateway, and still time out. A refused flatten of 0.6.0 stays `paused` until a new command repeats or cancels it.
+The import and export of 0.5.0 announce no gateway (gateway-3, from an independent tester of this fix). The leader therefore also refuses an older command
+that creates a temporary disk or snapshot, or detaches a temporary gateway that never registered.
+
+**Not covered.** An export of a snapshot by 0.5.0 sends only a query before it waits, which looks like `disk show`. It prints the reason only after its timeout.
+A refused flatten of 0.6.0 stays `paused` until a new command repeats or cancels it.
 
 **Cost.** None.
 
-**Test.** `test_older_command_that_needs_a_gateway_is_refused_with_the_reason`.
+**Tests.** The two `refused_with_the_reason` tests in `test_mixed_releases.py`.

@@ -110,3 +110,15 @@ def test_older_command_that_needs_a_gateway_is_refused_with_the_reason(cluster, 
     for arguments in (("export", "vm@image", tmp_path / "image"), ("flatten", "clone")):
         result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
         assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
+
+
+def test_import_and_export_of_0_5_0_are_refused_with_the_reason(cluster, tmp_path):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    old_command = (get_release_binary("0.5.0"), "--config", cluster.config_path)
+    cluster.run("disk", "create", "vm", "--size", DISK_SIZE)
+    (tmp_path / "image").write_bytes(bytes(MIB))
+    for arguments in (("import", tmp_path / "image", "new"), ("export", "vm", tmp_path / "copy")):
+        result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
+        assert result.returncode == 1
+        assert result.stderr.endswith("supports only level 2; upgrade it\n")
