@@ -28,8 +28,9 @@ struct Pass {
   bool skips_up_devices = false;
 };
 constexpr Pass kLostSlotPass = {kRequired, kMaxEvacuationFill, true};
-constexpr std::array<Pass, 3> kPasses = {
-    {{kRequired, kMaxFill}, kLostSlotPass, {kLastResort, kMaxFill}}};
+// The last one completes a drain in a cluster that is close to its usable capacity.
+constexpr std::array<Pass, 4> kPasses = {
+    {{kRequired, kMaxFill}, kLostSlotPass, {kLastResort, kMaxFill}, {kRequired, kMaxWriteFill}}};
 
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {

@@ -49,7 +49,8 @@ Status AdmitStoreDrain(LeaderContext& context, const StoreMonitor& monitor,
   const SpaceLedger::Totals& totals = context.space.GetTotals();
   const UsableCapacity capacity =
       ComputeUsableCapacity(context.state, 0, remaining.excluded_stores, totals.mean_copy_count);
-  if (totals.data_bytes <= std::min(kMaxFill * remaining.capacity_bytes, capacity.usable_bytes)) {
+  if (totals.data_bytes <=
+      std::min(kMaxWriteFill * remaining.capacity_bytes, capacity.usable_bytes)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(
