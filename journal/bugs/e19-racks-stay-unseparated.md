@@ -8,7 +8,7 @@
 
 **Fix.** If a step has found no move, `RealignRing` moves all misaligned positions of one ring at once.
 
-**Cost.** That step copies up to half of the ring's slots. It copies the planner's model, so it applies only up to 16 servers; a larger cluster
-of two racks, one of them with a single server, can still keep such conflicts.
+**Cost.** That step copies up to half of the ring's slots. It copies the planner's model, so a step tries only as many rings as copy 65,536 devices. The first fix applied only up to 16 servers.
+As for any move between two racks, the scatter width of 32 goes first, so a single server can be the peer of no more than 32 others.
 
-**Test.** `TwoRackPlannerTest.SeparatesCopiesAfterTheThirdRackHasLeft`.
+**Tests.** `TwoRackPlannerTest`.

@@ -4,11 +4,12 @@ namespace petal {
 namespace {
 
 // No single move is legal where a run of positions must change between two small racks.
-TEST(TwoRackPlannerTest, SeparatesCopiesAfterTheThirdRackHasLeft) {
+void ExpectSeparationAfterADrain(int first_rack_server_count) {
   PlannerCluster cluster;
-  ServerId last_server = 0;
-  for (const uint32_t rack : {1, 1, 2, 3})
-    last_server = cluster.AddServer(rack, /*device_count=*/1);
+  for (int index = 0; index < first_rack_server_count; ++index)
+    cluster.AddServer(/*rack=*/1, /*device_count=*/1);
+  cluster.AddServer(/*rack=*/2, /*device_count=*/1);
+  const ServerId last_server = cluster.AddServer(/*rack=*/3, /*device_count=*/1);
   cluster.CreateDisks(/*disk_count=*/4, kGiB);
   ASSERT_TRUE(cluster.Rebalance());
   cluster.MarkLeaving(last_server);
@@ -17,6 +18,14 @@ TEST(TwoRackPlannerTest, SeparatesCopiesAfterTheThirdRackHasLeft) {
   const PlacementMetrics metrics = CheckPlacement(cluster);
   EXPECT_EQ(metrics.leaving_slot_count, 0);
   EXPECT_EQ(metrics.rack_conflict_count, 0);
+}
+
+TEST(TwoRackPlannerTest, SeparatesCopiesAfterTheThirdRackHasLeft) {
+  ExpectSeparationAfterADrain(/*first_rack_server_count=*/2);
+}
+
+TEST(TwoRackPlannerTest, SeparatesCopiesBetweenALargeRackAndOneServer) {
+  for (const int server_count : {16, 24, 30}) ExpectSeparationAfterADrain(server_count);
 }
 
 }  // namespace
