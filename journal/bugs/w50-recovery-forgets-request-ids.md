@@ -4,19 +4,22 @@
 
 **Symptom.** A disk or snapshot was deleted with `--request-id`, and created again. After a recovery, the repeated deletion deleted the new one.
 
-**Cause.** The recovery takes disks from the devices' records, but keys only from a backup that can be 10 minutes old.
+**Cause.** The recovery took disks from the devices' records, but keys only from a backup that can be 10 minutes old.
 
-**Fix.** `UnsavedRequests` lists what the repetition of each request without a backup would destroy: a name, an attachment or a copy count. A request that
-creates such a thing first waits for a backup. A new leader does not know that list, so until its first backup every creation waits, except an attach without an ID. Any other key starts a
-backup within the minimum interval.
+**Fix.** One rule: a device writes the keys of all earlier requests before any disk record. Every map update carries the new `RequestRecord`s, and
+`RebuildRequests` takes their union. So whichever device shows the newer object also has the key, whatever the command, the leader or the fill.
 
-**Rejected.** A backup before each success: serializing the state blocks the leader, and Cinder gives every command an ID. Keys in the disk records: a deleted disk has none.
+A key can now survive without its effect, if the command was never confirmed. Each record therefore lists the epochs of the disk records that it
+changed. If the recovery finds only older ones, the repetition is refused, since it may neither succeed nor run again. A snapshot that the recovery
+renames as unfinished loses its key, because its repetition used to report success.
+
+**Replaced.** The first fix listed what each repetition could destroy, and made the creation of such a thing wait for a backup. It grew with each find
+([commands-2](commands-2-recovery-forgets-more-request-ids.md), [commands-3](commands-3-overlapping-creation-skips-backup.md)), and still failed after a change of leader and on full devices.
+
+**Rejected.** A backup before each success: it blocks the leader, and misses a command that has timed out. Keys in the disk records: a deleted disk has none.
 Refusing unknown IDs after a recovery: a new ID looks the same.
 
-**Cost.** One backup when a name or attachment is reused soon after its removal with an ID. With IDs in use, backups are renewed every 10 s, or 20 s per MB.
-If every device is too full for a backup, such a name cannot be reused until space is freed.
+**Cost.** It needs feature level 4. Each device keeps about 130 KB of keys, which it receives and rewrites at each start, and writes about two more blocks for an update
+that has a new key. A command with an ID that changes no disk waits for a backup.
 
-**Not covered.** In that case an attach, and a new leader's other creations, proceed without the backup, because disks must keep serving. Until the next backup, a recovery still forgets keys whose repetition destroys no disk, snapshot, attachment or copy, such as that of `disk limit`. It also
-forgets a detach's key if the leader then changes, and the disk is attached without an ID before that leader's first backup, which starts after 10 s.
-
-**Test.** `RequestIdTest`.
+**Tests.** `RequestIdTest` and `UndoneRequestTest`.

@@ -41,12 +41,11 @@ RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<voi
 }
 
 void RecoveryRecords::AddStore(LocalStore& store) {
-  store_records_.push_back(
-      {.store = store,
-       .disk_table = {node_.loop, store.GetBlocks(), BlobTable::kDisks},
-       .backup_table = {node_.loop, store.GetBlocks(), BlobTable::kBackup},
-       .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals},
-       .request_table = {node_.loop, store.GetBlocks()}});
+  store_records_.push_back({.store = store,
+                            .disk_table = {node_.loop, store.GetBlocks(), BlobTable::kDisks},
+                            .backup_table = {node_.loop, store.GetBlocks(), BlobTable::kBackup},
+                            .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals},
+                            .request_table = {node_.loop, store.GetBlocks()}});
   tasks_.Spawn(LoadRemovals(store_records_.back()));
 }
 

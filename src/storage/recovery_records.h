@@ -14,8 +14,8 @@
 namespace petal {
 
 // Keeps on each store what a recovery of the global state needs: the records of the disks that have
-// a replica there, deletions, revocations, requests, past terms, the servers of all stores, and any backup
-// that the leader sends. See docs/metadata-recovery.md.
+// a replica there, deletions, revocations, requests, past terms, the servers of all stores, and any
+// backup that the leader sends. See docs/metadata-recovery.md.
 class RecoveryRecords {
  public:
   // `on_fenced` must end the session with the leader.

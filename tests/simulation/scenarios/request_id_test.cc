@@ -261,8 +261,8 @@ TEST_F(UndoneRequestTest, RepetitionIsRefusedIfOnlyItsKeyHasSurvived) {
   simulation_.RunFor(50ms);
   // The other servers receive the key with the new disk.
   std::optional<Status> creation;
-  tasks->Spawn(SendRequest(MakeAdminRequest("create_disk", "name: 'disk' size_bytes: 4096"),
-                           creation));
+  tasks->Spawn(
+      SendRequest(MakeAdminRequest("create_disk", "name: 'disk' size_bytes: 4096"), creation));
   simulation_.RunFor(200ms);
   ASSERT_FALSE(deletion.has_value());
   tasks.reset();
