@@ -10,8 +10,7 @@
 `RebuildRequests` takes their union. So whichever device shows the newer object also has the key, whatever the command, the leader or the fill.
 
 A key can now survive without its effect, if the command was never confirmed. Each record therefore lists the epochs of the disk records that it
-changed. If the recovery finds only older ones, the repetition is refused, since it may neither succeed nor run again. A snapshot that the recovery
-renames as unfinished loses its key, because its repetition used to report success.
+changed. If the recovery finds only older ones, the repetition is refused, since it may neither succeed nor run again.
 
 **Replaced.** The first fix listed what each repetition could destroy, and made the creation of such a thing wait for a backup. It grew with each find
 ([commands-2](commands-2-recovery-forgets-more-request-ids.md), [commands-3](commands-3-overlapping-creation-skips-backup.md)), and still failed after a change of leader and on full devices.

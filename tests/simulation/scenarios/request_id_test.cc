@@ -245,6 +245,32 @@ TEST_F(RequestIdTest, InterruptedSnapshotCreationIsNotRepeatedAfterADeletion) {
   EXPECT_EQ(ShowDisk().snapshots_size(), 0);
 }
 
+TEST_F(RequestIdTest, SnapshotThatARecoveryFoundUnfinishedIsCreatedAgain) {
+  GetGateway(0).Pause();
+  std::optional<Status> creation;
+  auto tasks = std::make_unique<TaskScope>();
+  tasks->Spawn(SendRequest(MakeKeyedRequest("create_snapshot", kSnapshot, kKey, true), creation));
+  simulation_.RunFor(400ms);
+  ASSERT_FALSE(creation.has_value());
+  tasks.reset();
+  StopMetadata();
+  GetGateway(0).GetProcess().Resume();
+  ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("create_snapshot", kSnapshot));
+  const pb::DiskInfo disk = ShowDisk();
+  ASSERT_EQ(disk.snapshots_size(), 2);
+  EXPECT_EQ(disk.snapshots(1).name(), "daily");
+}
+
+// The single snapshot stands for the only member whose finished record a recovery has found.
+TEST_F(RequestIdTest, GroupWithAMissingSnapshotIsNotReportedAsCreated) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk", kCreation));
+  ASSERT_OK(CallWithKey("create_snapshot", kSnapshot, kKey, /*has_request_id=*/false));
+  const std::string group =
+      fmt::format("members {{ {} }} members {{ disk: 'other' snapshot: 'daily' }}", kSnapshot);
+  EXPECT_THAT(GetMessage(CallWithKey("create_snapshot_group", group)),
+              ::testing::HasSubstr("only 1 of the 2 snapshots"));
+}
+
 class UndoneRequestTest : public RequestIdTest {
  protected:
   UndoneRequestTest() : RequestIdTest({.storage_count = 6}, /*slot_count=*/2) {}

@@ -136,14 +136,27 @@ Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
   co_return absl::OkStatus();
 }
 
-// Also if it or its disk has been renamed.
-bool HasFinishedSnapshot(const GlobalState& state, uint64_t key) {
+// Also those that have been renamed, or whose disks have.
+size_t CountFinishedSnapshots(const GlobalState& state, uint64_t key) {
+  size_t count = 0;
   for (const auto& [id, disk] : state.disks) {
-    for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
-      if (snapshot.idempotency_key() == key && !snapshot.is_pending()) return true;
-    }
+    count += std::ranges::count_if(disk.record.snapshots(), [&](const auto& snapshot) {
+      return snapshot.idempotency_key() == key && !snapshot.is_pending();
+    });
   }
-  return false;
+  return count;
+}
+
+// A group finishes in one command, but a metadata recovery takes each disk's record separately.
+Status CheckGroupIsWhole(const GlobalState& state, const pb::AdminRequest& request) {
+  const size_t member_count = request.create_snapshot_group().members_size();
+  if (member_count == 0 || state.HasSeenKey(request.idempotency_key())) return absl::OkStatus();
+  const size_t count = CountFinishedSnapshots(state, request.idempotency_key());
+  if (count == 0 || count >= member_count) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("only {} of the {} snapshots of this request exist, as after a metadata "
+                  "recovery; delete them, and create the group again",
+                  count, member_count));
 }
 
 // Returns whether a request with a remembered key has nothing to wait for or to report.
@@ -160,6 +173,7 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(
       CheckFeatureLevel(GetRequiredFeature(request), context_.state.feature_level));
   PETAL_CO_RETURN_IF_ERROR(CheckNotUndone(context_.state, request));
+  PETAL_CO_RETURN_IF_ERROR(CheckGroupIsWhole(context_.state, request));
   if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
   Status status = AnswerQuery(request, *response.mutable_admin());
@@ -213,7 +227,7 @@ Task<Status> AdminService::DispatchOnce(const pb::AdminRequest& request,
   const GlobalState& state = context_.state;
   const uint64_t key = request.idempotency_key();
   response.set_is_repetition(state.HasSeenKey(key) || (!ListNewSnapshots(request).empty() &&
-                                                       HasFinishedSnapshot(state, key)));
+                                                       CountFinishedSnapshots(state, key) != 0));
   if (!response.is_repetition()) {
     if (request.has_replace_metadata_server())
       PETAL_CO_RETURN_IF_ERROR(co_await AdmitReplacement(request));
