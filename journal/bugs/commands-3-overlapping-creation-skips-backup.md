@@ -7,7 +7,8 @@
 **Cause.** The first fix of [W50](w50-recovery-forgets-request-ids.md) made a creation wait for a backup if the leader knew of such a deletion. It did not know of one
 that was in progress, or that an earlier leader had applied.
 
-**Fix.** That of W50: the deletion's key reaches each device before the new disk's record does.
+**Fix.** That of W50: the deletion's key reaches each device before the new disk's record does. The retry of a deletion was also confirmed by the
+stores of the newer disk, so that a recovery could bring the deleted one back. It now waits for a backup.
 
 **Cost.** As for W50.
 

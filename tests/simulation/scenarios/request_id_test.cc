@@ -128,7 +128,7 @@ TEST_F(RequestIdTest, DeletionKeepsADiskWhoseCreationOverlappedItAfterARecovery)
   ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));
 }
 
-TEST_F(RequestIdTest, RetryOfAnOverlappingCreationWithAnIdWaitsForTheNewLeadersBackup) {
+TEST_F(RequestIdTest, DeletionKeepsAnOverlappingCreationWithAnIdAfterAChangeOfLeader) {
   ASSERT_NO_FATAL_FAILURE(
       OverlapRequestsAndRecover(/*kills_leader=*/true, /*has_creation_id=*/true));
   ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'other'"));

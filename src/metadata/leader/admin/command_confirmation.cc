@@ -157,7 +157,9 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
     co_return absl::UnavailableError("the request was delayed, and is not executed");
-  std::vector<StoreId> candidates = ListDiskStores(state, disk_name);
+  // The stores of a disk that an earlier attempt has deleted are unknown, so a backup confirms that.
+  std::vector<StoreId> candidates;
+  if (!state.HasSeenKey(request.idempotency_key())) candidates = ListDiskStores(state, disk_name);
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
