@@ -18,7 +18,8 @@ changed. If the recovery finds only older ones, the repetition is refused, since
 **Rejected.** A backup before each success: it blocks the leader, and misses a command that has timed out. Keys in the disk records: a deleted disk has none.
 Refusing unknown IDs after a recovery: a new ID looks the same.
 
-**Cost.** It needs feature level 4. Each device keeps about 130 KB of keys, which it receives and rewrites at each start, and writes about two more blocks for an update
-that has a new key. A command with an ID that changes no disk waits for a backup.
+**Cost.** It needs feature level 4. Each device reserves 256 KiB for keys, which it receives and rewrites at each start, and writes one more block for each
+new key. A table that grew on demand kept full devices from confirming deletions. A device below 128 MiB has room for only the newest keys, and so has any device if
+thousands are of large snapshot groups; older keys then come from the backup. A command with an ID that changes no disk waits for a backup.
 
 **Tests.** `RequestIdTest` and `UndoneRequestTest`.

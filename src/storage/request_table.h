@@ -10,10 +10,12 @@
 namespace petal {
 
 // One store's copy of GlobalState::request_records, for a recovery of the global state. It is never
-// loaded, because the first update of each boot is complete.
+// loaded, because the first update of each boot is complete. Its blocks are allocated at once, so
+// that a full device can still confirm a deletion. Each has the newest of its records that fit.
 class RequestTable {
  public:
-  RequestTable(EventLoop& loop, BlockStore& store) : table_(loop, store, BlobTable::kRequests) {}
+  RequestTable(EventLoop& loop, BlockStore& store)
+      : store_(store), table_(loop, store, BlobTable::kRequests) {}
 
   // Marks the values that `update` changes.
   void MarkChanges(const pb::MapUpdate& update);
@@ -23,7 +25,12 @@ class RequestTable {
   Task<> ListRecords(pb::StoreInventory& inventory);
 
  private:
+  uint32_t GetTableKey(const pb::RequestRecord& record) const;
+
+  const BlockStore& store_;
   BlobTable table_;
+  // 0 below feature level 4.
+  uint64_t value_count_ = 0;
   std::set<uint32_t> changed_keys_;
 };
 
