@@ -1,4 +1,4 @@
-// Expected failures that need a fault. Each test fails once its bug is fixed.
+// Bugs that need a fault. Each KnownBug test fails once its bug is fixed.
 
 #include <gtest/gtest-spi.h>
 
@@ -58,7 +58,7 @@ TEST_F(FaultBugTest, KnownBugGrandchildThatMissedAnUnlinkWaitsForALeader) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
-TEST_F(FaultBugTest, KnownBugCloneOfAParentWithALostBlockIsHealthy) {
+TEST_F(FaultBugTest, CloneOfAParentWithALostBlockIsAtRisk) {
   ASSERT_OK(CreateClone("disk", "clone"));
   ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
   simulation_.RunFor(3s);
@@ -69,17 +69,18 @@ TEST_F(FaultBugTest, KnownBugCloneOfAParentWithALostBlockIsHealthy) {
     return cluster_.CallAdmin("show_disk", "name: '" + name + "'").value().disks(0).health();
   };
   ASSERT_EQ(get_health("disk"), "degraded");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_health("clone"), "degraded"), "\"ok\"");
+  EXPECT_EQ(get_health("clone"), "degraded");
+  EXPECT_EQ(GetClusterStatus().at_risk_disk_count(), 2);
 }
 
-TEST_F(FaultBugTest, KnownBugLeaderChangeTurnsACleanStopIntoACrash) {
+TEST_F(FaultBugTest, NewLeaderKnowsOfACleanStop) {
   bool has_handed_over = false;
   left_->GetServer()->HandOver([&] { has_handed_over = true; });
   ASSERT_TRUE(simulation_.RunUntil([&] { return has_handed_over; }, 5s));
   left_->Kill();
   cluster_.FindLeader()->Kill();
   simulation_.RunFor(5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetClusterStatus().repair_bytes_total(), 0), "repair_bytes");
+  EXPECT_EQ(GetClusterStatus().repair_bytes_total(), 0);
 }
 
 class ExpulsionBugTest : public FaultBugTest {
@@ -88,12 +89,13 @@ class ExpulsionBugTest : public FaultBugTest {
       : FaultBugTest({.storage_count = 2, .cluster = {.timing = {.expulsion_timeout = 5s}}}) {}
 };
 
-TEST_F(ExpulsionBugTest, KnownBugLastServerHasNoUsableCapacity) {
-  ASSERT_GT(GetClusterStatus().usable_bytes(), 0);
+TEST_F(ExpulsionBugTest, LastServerHasUsableCapacity) {
+  const uint64_t usable_bytes = GetClusterStatus().usable_bytes();
+  ASSERT_GT(usable_bytes, 0);
   left_->Kill();
   ASSERT_OK(WriteDisk());
   simulation_.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetClusterStatus().usable_bytes(), 0), "usable_bytes");
+  EXPECT_EQ(GetClusterStatus().usable_bytes(), usable_bytes);
 }
 
 }  // namespace
