@@ -10,4 +10,4 @@
 
 **Cost.** A slot of a draining or slow device that fits nowhere else can fill a device to 90%.
 
-**Test.** `FullDeviceDrainTest`.
+**Tests.** `FullDeviceDrainTest`. `PlanEvacuationTest.StopsAtTheFillLimit` expects the new limit.
