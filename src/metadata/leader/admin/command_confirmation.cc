@@ -157,7 +157,7 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
     co_return absl::UnavailableError("the request was delayed, and is not executed");
-  // The stores of a disk that an earlier attempt has deleted are unknown, so a backup confirms that.
+  // If an earlier attempt has deleted the disk, its stores are unknown, and a backup confirms it.
   std::vector<StoreId> candidates;
   if (!state.HasSeenKey(request.idempotency_key())) candidates = ListDiskStores(state, disk_name);
   CallResult result = co_await handler;
