@@ -56,11 +56,18 @@ TEST_F(SealedSubstituteBugTest, KnownBugShortOutageDuringAMaintenanceCopiesWhole
   right_->Pause();
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_TRUE(HasReached("metadata.substitute"));
+  const std::string substitute = FindReplica("syncing")->GetName();
+  const auto set_copy_latency = [&](Duration latency) {
+    for (const StorageNode& node : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(node.GetName(), substitute, latency);
+  };
+  set_copy_latency(100ms);
   ASSERT_OK(RestartGateway());
   right_->Start();
   ASSERT_OK(WaitForState(*right_, "current"));
   // The substitute has not finished its copy, so the leader could drop it.
   ASSERT_EQ(CountReplicas("current"), 2);
+  set_copy_latency(50us);
   simulation_.RunFor(17s);
   const uint64_t repair_bytes = cluster_.CallAdmin("get_status")->status().repair_bytes_total();
   constexpr uint64_t kSegmentSize = kDiskSize / 4;
