@@ -26,7 +26,7 @@ class FaultBugTest : public MirrorScenario {
   }
 };
 
-TEST_F(FaultBugTest, KnownBugHandoverLosesAnOldRelayWithoutALeader) {
+TEST_F(FaultBugTest, HandoverKeepsAnOldRelayWithoutALeader) {
   for (const StorageNode* node : {left_, right_})
     network_.Partition({"gateway-0"}, {node->GetName()});
   for (int second = 0; second < 65; ++second) {
@@ -38,8 +38,7 @@ TEST_F(FaultBugTest, KnownBugHandoverLosesAnOldRelayWithoutALeader) {
   ASSERT_OK(RunRequest(kReadFirstBlock));
   GetGateway(0).StartHandover();
   simulation_.RunFor(5s);
-  const Status status = RunRequest(kReadFirstBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
 TEST_F(FaultBugTest, KnownBugGrandchildThatMissedAnUnlinkWaitsForALeader) {
