@@ -255,6 +255,47 @@ def test_extension_waits_for_an_accepted_snapshot(cloud):
     verify_volume(cloud, volume, data, size_gib=2)
 
 
+def test_extension_does_not_wait_for_the_flatten_of_a_clone(cloud):
+    start_cloud(cloud, petal_max_clone_depth=0)
+    volume = cloud.create_volume()
+    with cloud.hold_command("before", "disk flatten") as wait_until_held:
+        clone = cloud.cinder.volumes.create(1, source_volid=volume.id)
+        wait_until_held()
+        cloud.cinder.volumes.extend(volume, 2)
+        wait_for_status(volume)
+    assert cloud.show_disk(wait_for_status(clone))["size_bytes"] == GIB
+
+
+def test_volume_is_usable_after_a_failed_extension_that_took_effect(cloud):
+    start_cloud(cloud)
+    volume = cloud.create_volume()
+    data = write_random_data(cloud, volume)
+    cloud.cluster.run("disk", "resize", f"volume-{volume.id}", "--size", "3G")
+    verify_volume(cloud, cloud.create_volume(source_volid=volume.id), data, size_gib=3)
+    cloud.cinder.volumes.extend(volume, 2)
+    verify_volume(cloud, wait_for_status(volume), data, size_gib=3)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError,
+                   reason="Cinder deletes a volume without a host without calling the driver")
+def test_disk_of_a_failed_creation_is_deleted_with_its_volume(cloud):
+    start_cloud(cloud, scheduler_attempt_count=2, petal_attempt_count=1, petal_timeout=3)
+    with cloud.hold_command("after", "disk create") as wait_until_held:
+        volume = cloud.cinder.volumes.create(1)
+        wait_until_held()
+        wait_until(lambda: list_disk_names(cloud), "the disk exists")
+        cloud.cluster.kill_nodes("metadata-0")
+    wait_for_status(volume, "error")
+    cloud.kill_cinder()
+    cloud.cluster.manage("start-node", "metadata-0")
+    cloud.cluster.wait_until_healthy()
+    cloud.start_cinder()
+    delete_resources(volume)
+    time.sleep(7)  # Two periods of the driver's cleanup.
+    if list_disk_names(cloud):
+        raise TimeoutError("the disk remains")
+
+
 def test_retype_keeps_the_copies_of_descendants(cloud):
     start_cloud(cloud)
     create_volume_type(cloud, "gold", "3")

@@ -60,13 +60,13 @@ def fetch_current_volume(volume: Any) -> Any:
     return objects.Volume.get_by_id(cinder_context.get_admin_context(), volume.id)
 
 
-def wait_for_pending_copies(volume: Any) -> None:
+def wait_for_pending_copies(volume: Any, disks: Disks) -> None:
     """Waits for the accepted snapshots and clones of `volume`, which need its present state."""
     deadline = time.monotonic() + PENDING_COPY_TIMEOUT_SECONDS
     while (any(snapshot.status == "creating" for snapshot in list_snapshots(volume))
-           or objects.VolumeList.get_all(
+           or any(not disks.find_disk(clone.name) for clone in objects.VolumeList.get_all(
                cinder_context.get_admin_context(),
-               filters={"source_volid": volume.id, "status": "creating"})):
+               filters={"source_volid": volume.id, "status": "creating"}))):
         if time.monotonic() > deadline:
             raise exception.InvalidVolume(
                 reason=f"a snapshot or clone is still `creating` after "
@@ -211,7 +211,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         self._finish_clone(volume.name, volume.size, settings)
 
     def _finish_clone(self, name: str, size_gib: int, settings: DiskSettings) -> None:
-        self._petal.run("disk", "resize", name, "--size", size_gib * GIB)
+        self._grow_disk(name, size_gib)
         self._set_limits(name, settings)
         self._flatten_if_required(name)
 
@@ -241,8 +241,13 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         self._retyped_ids.discard(volume.id)
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
-        wait_for_pending_copies(volume)
-        self._petal.run("disk", "resize", volume.name, "--size", int(new_size) * GIB)
+        wait_for_pending_copies(volume, self._disks)
+        self._grow_disk(volume.name, int(new_size))
+
+    def _grow_disk(self, name: str, size_gib: int) -> None:
+        """An extension that Cinder saw fail can have left the disk larger than `size_gib`."""
+        size_bytes = max(size_gib * GIB, self._petal.run("disk", "show", name)["size_bytes"])
+        self._petal.run("disk", "resize", name, "--size", size_bytes)
 
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any,
                host: Any) -> tuple[bool, dict[str, str | None]]:
@@ -288,7 +293,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
     @contextlib.contextmanager
     def _replace_content(self, volume: Any) -> Iterator[None]:
         """petal refuses to replace an attached disk, also if Cinder has forgotten the host."""
-        wait_for_pending_copies(volume)
+        wait_for_pending_copies(volume, self._disks)
         with get_disk_lock(volume.id):
             self._disks.end_replacement(volume.name)
             yield
