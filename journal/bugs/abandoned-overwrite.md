@@ -41,7 +41,7 @@ A write holds space on one store until another has taken it, so two nearly full 
 A store that is short of space, or has trimmed a stripe, asks the owner for the watermark; otherwise the release would wait for the next lease renewal.
 
 A sync that reverts a large trim needs as much space as the replica keeps. If that is missing, the replica first reads those blocks from a current
-replica, which restores its damaged ones, and then frees them. Damage after that read hits the only current copy of a block. That is beyond the fault model, as an independent review agreed.
+replica, which restores its damaged ones, and then frees them [as it copies them](km15-sync-frees-replaced-data.md).
 The first version hung here, because the waiting sync held the device's repair turn, which that restoration needs.
 
 One wait remains, in [known issues](../../docs/known-issues.md): the unacknowledged writes of a dead gateway can hold the last blocks of a device.

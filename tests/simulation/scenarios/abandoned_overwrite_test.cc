@@ -166,13 +166,25 @@ class FullDeviceOverwriteTest : public MirrorScenario {
  protected:
   static constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kDiskSize};
 
-  FullDeviceOverwriteTest() : MirrorScenario({.storage_count = 2, .drive_size = 8 * kMiB}) {}
+  explicit FullDeviceOverwriteTest(FeatureLevel level = kMaxFeatureLevel)
+      : MirrorScenario(
+            {.storage_count = 2, .drive_size = 8 * kMiB, .cluster = {.max_feature_level = level}}) {
+  }
 
   void CreateOtherDisk() {
     ASSERT_OK(cluster_.CallAdmin(
         "create_disk", fmt::format("name: 'other' slot_count: 2 size_bytes: {}", kDiskSize)));
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-1'"));
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
+  }
+
+  // Only left_ gets a trim of the whole disk, and the next owner continues without it.
+  void AbandonTrim() {
+    ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, kDiskSize}));
+    left_->Pause();
+    CrashOwner();
+    GetGateway(0).Start();
+    ASSERT_OK(WaitForState(*left_, "offline"));
   }
 
   // Takes space as repair does.
@@ -237,25 +249,55 @@ TEST_F(FullDeviceOverwriteTest, KnownBugOverwriteWaitsForADeadGateway) {
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
 }
 
-TEST_F(FullDeviceOverwriteTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
+class RevertedTrimLevelTest : public FullDeviceOverwriteTest,
+                              public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  RevertedTrimLevelTest() : FullDeviceOverwriteTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, RevertedTrimLevelTest,
+                         testing::Values(kFeatureLevelV06, kMaxFeatureLevel));
+
+TEST_P(RevertedTrimLevelTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
   ASSERT_NO_FATAL_FAILURE(FillStores(85));
   // The sync runs out of space before it reaches the last block of each segment.
   for (const uint64_t end : {kDiskSize - kStripeSize, kDiskSize})
     CorruptBlock(*right_, /*write=*/1, end - kBlockSize);
-  ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, kDiskSize}));
-  left_->Pause();
-  CrashOwner();
-  GetGateway(0).Start();
-  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_NO_FATAL_FAILURE(AbandonTrim());
   ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize}));
   left_->Start();
   ASSERT_OK(WaitForState(*left_, "current"));
-  EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
-  EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  // At a later level, each install frees the space that the next one needs.
+  if (GetParam() == kFeatureLevelV06) {
+    EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
+    EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  }
   ASSERT_OK(ReadDisk());
   right_->Kill();
   ASSERT_OK(ReadDisk());
 }
+
+class RevertedTrimTest : public FullDeviceOverwriteTest,
+                         public testing::WithParamInterface<uint64_t> {
+ protected:
+  uint64_t CountKeptBlocks() { return left_->GetStores().front()->GetKeptBlockCount({1, 0}); }
+};
+
+TEST_P(RevertedTrimTest, DamageOfTheSourceDuringTheSyncLosesNoBlock) {
+  ASSERT_NO_FATAL_FAILURE(FillStores(/*percentage=*/GetParam()));
+  ASSERT_NO_FATAL_FAILURE(AbandonTrim());
+  // The source then no longer has some of the replaced data.
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kStripeSize}));
+  const uint64_t kept_count = CountKeptBlocks();
+  left_->Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return CountKeptBlocks() < kept_count; }, 60s));
+  // The last block of the segment, which the sync has yet to copy.
+  CorruptBlock(*right_, /*write=*/1, kDiskSize - kStripeSize - kBlockSize);
+  ASSERT_OK(WaitForState(*left_, "current"));
+  ASSERT_OK(ReadEachCopy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Percentages, RevertedTrimTest, testing::Values(85, 92));
 
 }  // namespace
 }  // namespace petal
