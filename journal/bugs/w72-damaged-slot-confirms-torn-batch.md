@@ -20,5 +20,6 @@ was not acknowledged, and is verified. The last byte of a commit block names its
 
 **Cost.** Each commit writes 4 KiB more, in the same request: a lone 4 KiB write without the intent log writes 20 KiB instead of 12. Feature level 4 raises each device to format version 4;
 until then the defect remains.
+On a nearly saturated device that is limited by bytes, a heavy disk's queue then grew, because too few of its writes shared a commit. Its [smallest window](../../docs/fairness.md) is now twice as large while it writes, which can delay light disks.
 
 **Tests.** `CommitPairTest`, `CommitModeTest`, `CrashTest.PowerLossBesideADamagedCommitBlockLosesNothing`, `CrashTest.RecoversAPrefixWithCommitPairs`.
