@@ -218,12 +218,26 @@ void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32
                                loop_.GetTime());
       if (count == 1) {
         first.has_read_error = true;
+        if (on_damage_) ProbeDevice(request, first);
       } else {
         MarkCovered("blockstore.read_retried_by_block");
         SplitTransfer(request, {location, buffer_index, count});
       }
     }
   }
+  FinishRead(request);
+}
+
+void BlockReader::ProbeDevice(Request& request, Slot& slot) {
+  ++request.pending_read_count;
+  device_.Read(0, request.buffer.GetBlocks(slot.buffer_index),
+               [&request, &slot](const Status& status) {
+                 slot.is_device_failing = !status.ok();
+                 request.reader.FinishRead(request);
+               });
+}
+
+void BlockReader::FinishRead(Request& request) {
   --request.pending_read_count;
   if (!ContinueReading(request)) FinishRequest(request);
 }
@@ -262,7 +276,8 @@ bool BlockReader::VerifySlot(const Request& request, size_t slot_index) {
       !slot.has_read_error &&
       ComputeDataChecksum(request.segment, slot.block, request.buffer.GetBlocks(slot_index)) ==
           slot.entry.checksum;
-  if (!is_intact && on_damage_ && request.segment.disk != kReservedDiskId)
+  if (!is_intact && !slot.is_device_failing && on_damage_ &&
+      request.segment.disk != kReservedDiskId)
     on_damage_(slot.entry.location, slot.entry.checksum);
   return is_intact;
 }

@@ -43,6 +43,8 @@ class BlockReader {
     uint32_t buffer_index = 0;
     bool is_on_device = false;
     bool has_read_error = false;
+    // After that error, the device could not read its superblock either.
+    bool is_device_failing = false;
   };
 
   // One device read.
@@ -90,6 +92,9 @@ class BlockReader {
   void SubmitTransfer(Request& request, Transfer transfer);
   void FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
                       const Status& status);
+  // Sets `slot.is_device_failing`, as one more pending read of `request`.
+  void ProbeDevice(Request& request, Slot& slot);
+  void FinishRead(Request& request);
   static Slot& FindSlot(Request& request, uint32_t buffer_index);
   void FinishRequest(Request& request);
   // Returns whether the slot is intact, and passes damaged data to `on_damage_`.
