@@ -231,11 +231,14 @@ TEST_F(CloneRecordTest, FlattenWaitsForAnAbandonedWriteBelowASnapshot) {
 
 TEST_F(CloneRecordTest, ResumedFlattenRepeatsTheFillsThatOnlyTheSurvivorHas) {
   ASSERT_OK(Send(kWriteFirstBlock));
-  StartFlatten();
-  ASSERT_OK(cluster_.WaitForMark("client.fill_prepared"));
-  CrashWithWritesOnOneReplica(*homes_[1], *homes_[1], [] {});
+  // The fill's preparation may need homes_[1], so its link is blocked only afterwards.
+  network_.SetLinkLatency(GetGateway(1).GetName(), homes_[1]->GetName(), 12ms);
   const SegmentId segment{.disk = 2, .index = 0};
   const BlockStore& survivor = *homes_[0]->GetStores().front();
+  StartFlatten();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return survivor.GetUsedBytes(segment) > kBlockSize; }, 30s));
+  CrashWithWritesOnOneReplica(*homes_[1], *homes_[1], [] {});
   ASSERT_GT(survivor.GetUsedBytes(segment), kBlockSize);
   ASSERT_OK(WaitForFlatten());
   uint64_t spare_bytes = 0;
