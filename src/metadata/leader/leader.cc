@@ -246,6 +246,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     HandleReplicaReports(store);
     CheckAbsentReplicas(store, heartbeat.applied_epoch());
   }
+  session->device_failure_report_time = healthy.empty() ? context_.GetTime() : Time::min();
   monitor_.MarkUp(healthy);
   membership_.GetMaintenance().UpdateExclusions(healthy);
   if (heartbeat.is_stopping()) {

@@ -27,6 +27,8 @@ struct ServerSession {
   // The subscription follows the answer to the registration, so this includes one round trip.
   Time registration_time;
   Duration subscription_delay{};
+  // Of its last heartbeat if that listed no working device; otherwise Time::min().
+  Time device_failure_report_time = Time::min();
   // Of the last update.
   Epoch sent_epoch = 0;
   uint64_t sent_term_id = 0;
