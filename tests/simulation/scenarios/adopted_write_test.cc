@@ -198,6 +198,20 @@ TEST_P(AdoptedWriteTest, KnownBugReadWaitsWhileNoServerCanCopyIt) {
   DamageSurvivorAndReadBlock();
 }
 
+TEST_P(AdoptedWriteTest, OfflineReplicaReplaysItIfNoMemberCanCopyIt) {
+  ASSERT_NO_FATAL_FAILURE(WriteToSurvivor());
+  for (StorageNode* node : absent_) ASSERT_OK(TakeOffline(*node));
+  BlockServersAndRelaysFromSurvivor();
+  tasks_.Spawn(AttachByForce());
+  ASSERT_OK(cluster_.WaitForMark("metadata.tail_waits"));
+  network_.UnblockLink(right_->GetName(), left_->GetName());
+  right_->Start();
+  simulation_.RunFor(30s);
+  ASSERT_OK(ReadBlock());
+  network_.Heal();
+  DamageSurvivorAndReadBlock();
+}
+
 // The parameter is the feature level.
 class AdoptionWithTwoServersTest : public AdoptionScenario,
                                    public testing::WithParamInterface<FeatureLevel> {

@@ -186,6 +186,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
                                                 : std::nullopt;
     if (config && tail_server && ReachesOtherServer(facts, *tail_server)) {
       MarkCovered("metadata.tail_waits");
+      tail_members_[attempt.id].has_waited = true;
       co_await catch_up_stage_.SyncTail(attempt, *requirement);
       co_return std::nullopt;
     }
@@ -215,9 +216,12 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasSourceReplica(evidence, *requirement)) {
-      const bool needs_tail_copy =
-          evidence.reports.size() < 2 && FindSoleTailServer(facts, evidence, *requirement);
+      const auto members = tail_members_.find(attempt.id);
+      const bool has_waited = members != tail_members_.end() && members->second.has_waited;
+      const bool needs_tail_copy = (has_waited || evidence.reports.size() < 2) &&
+                                   FindSoleTailServer(facts, evidence, *requirement);
       std::erase_if(others, [&](StoreId store) {
+        if (has_waited && needs_tail_copy) return false;
         const ReplicaEntry& entry = *facts.segment.config.FindReplica(store);
         return facts.GetStore(store).is_straggler ||
                (!entry.IsInWriteSet() && !entry.IsReturned() && !needs_tail_copy);
@@ -260,7 +264,8 @@ std::optional<SegmentConfig> Sealer::AddTailMember(const SealAttempt& attempt,
   if (!config) return std::nullopt;
   MarkCovered("metadata.tail_member");
   TailMembers& added = tail_members_[attempt.id];
-  added = {added.count + 1, now};
+  ++added.count;
+  added.last_addition_time = now;
   return config;
 }
 

@@ -29,6 +29,8 @@ class Sealer {
   struct TailMembers {
     int count = 0;
     Time last_addition_time;
+    // An attempt has ended without a copy of the tail, so the next ones seal every replica.
+    bool has_waited = false;
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(SealAttempt& attempt);
