@@ -6,6 +6,8 @@ Found by an independent tester (a model) of restores and recoveries.
 
 The recovery brought back data that the parent had trimmed, and the clone and a new snapshot showed it, as documented. After a flatten, both had zeros there.
 
+An independent tester (a model) of takeovers found the same after a flatten that was refused during an upgrade and repeated after it (adoption-2). The first fix lacked the reset at level 4.
+
 ## Cause
 
 Two steps assumed that a hole of the parent stays one.
