@@ -17,6 +17,7 @@
 
 `close` of an idle retired device remains on the event loop. It waits only on a FUSE or network file system whose server hangs at that moment.
 
-**Cost.** A file on such a file system that another machine enlarges is noticed only once the kernel refreshes its attributes.
+**Cost.** For a file that is not on ext4, XFS or tmpfs, a kernel worker runs `statx` once a second. Without that, a file that its file server had enlarged was
+never noticed, as an independent tester (a model) of this fix found. The project has no test of that case, which needs a FUSE server.
 
 **Test.** `test_hung_discard_stops_no_other_device`. It needs loop devices, and shows the defect from Linux 6.15 on.

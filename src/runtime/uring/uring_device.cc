@@ -39,6 +39,7 @@ constexpr Duration kFastFlushTime = 500us;
 constexpr int kMinFastFlushCount = 3;
 
 constexpr Duration kDiscardPollInterval = 500us;
+constexpr Duration kSizeRefreshInterval = 1s;
 
 bool IsSpaceError(int error) { return error == ENOSPC || error == EDQUOT; }
 
@@ -78,8 +79,12 @@ class UringDevice final : public Device {
         is_in_memory_(file.is_in_memory),
         sync_support_(file.sync_support),
         discard_method_(file.discard_method),
-        discard_timer_(loop) {
+        discard_timer_(loop),
+        refresh_timer_(loop),
+        refresh_(ring_, [this](int) { ScheduleRefresh(); }) {
     ring_.AddKernelWorkers(kMaxSubmittedCount);
+    // Such a file system may be remote.
+    if (sync_support_ == SyncSupport::kUnreliable) ScheduleRefresh();
   }
 
   ~UringDevice() override {
@@ -95,7 +100,7 @@ class UringDevice final : public Device {
   }
 
   bool HasPendingOperation() const override {
-    return requests_.GetUsedCount() != 0 || discard_result_.valid();
+    return requests_.GetUsedCount() != 0 || discard_result_.valid() || refresh_.IsPending();
   }
 
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
@@ -154,6 +159,14 @@ class UringDevice final : public Device {
       if (fast_flush_count_ == kMinFastFlushCount) sync_support_ = SyncSupport::kFast;
       on_done(status);
     };
+  }
+
+  // Has a kernel worker update the size that GetCachedSize returns.
+  void ScheduleRefresh() {
+    refresh_timer_.Start(kSizeRefreshInterval, [this] {
+      io_uring_prep_statx(refresh_.Start(), file_.Get(), "", AT_EMPTY_PATH, STATX_SIZE,
+                          &refreshed_attributes_);
+    });
   }
 
   void PollDiscard(StatusCallback on_done) {
@@ -264,6 +277,9 @@ class UringDevice final : public Device {
   DiscardMethod discard_method_;
   std::future<int> discard_result_;
   Timer discard_timer_;
+  Timer refresh_timer_;
+  struct statx refreshed_attributes_ {};
+  Operation refresh_;
   int flush_error_ = 0;
   ObjectPool<Request> requests_;
   // Those of `requests_` that exceed kMaxSubmittedCount.
