@@ -30,28 +30,6 @@ constexpr uint64_t kGroupBlockCount = 4096;
 // The store's properties have a size limit.
 constexpr int kMaxSavedDiskCount = 16;
 
-// Shortens `ranges` to `max_count` records, or to more if the further ones are lost. The index of
-// the first block must be resident.
-void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
-                 std::vector<BlockRange>& ranges) {
-  std::vector<BlockRange> longer = ranges;
-  LimitRanges(blocks, segment, Tombstones::kHidingData, max_count, ranges);
-  const auto count_other_records = [&](std::span<const BlockRange> counted) {
-    uint64_t count = 0;
-    for (const BlockRange range : counted) {
-      count += std::ranges::count_if(
-          blocks.ListRecords(segment, range),
-          [](const BlockRecord& record) { return record.kind != RecordKind::kLost; });
-    }
-    return count;
-  };
-  if (longer == ranges || count_other_records(ranges) > max_count / 2) return;
-  for (uint64_t count = kMaxLostStepRecordCount; count > max_count; count /= 4) {
-    LimitRanges(blocks, segment, Tombstones::kHidingData, count, longer);
-    if (count_other_records(longer) <= max_count) return ranges.swap(longer);
-  }
-}
-
 // Removes from `damaged` the records that `batch` restores.
 Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet& batch,
                           std::vector<BlockRecord>& damaged) {
@@ -93,6 +71,26 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
 }
 
 }  // namespace
+
+void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
+                 std::vector<BlockRange>& ranges) {
+  std::vector<BlockRange> longer = ranges;
+  LimitRanges(blocks, segment, Tombstones::kHidingData, max_count, ranges);
+  const auto count_other_records = [&](std::span<const BlockRange> counted) {
+    uint64_t count = 0;
+    for (const BlockRange range : counted) {
+      count += std::ranges::count_if(
+          blocks.ListRecords(segment, range),
+          [](const BlockRecord& record) { return record.kind != RecordKind::kLost; });
+    }
+    return count;
+  };
+  if (longer == ranges || count_other_records(ranges) > max_count / 2) return;
+  for (uint64_t count = kMaxLostStepRecordCount; count > max_count; count /= 4) {
+    LimitRanges(blocks, segment, Tombstones::kHidingData, count, longer);
+    if (count_other_records(longer) <= max_count) return ranges.swap(longer);
+  }
+}
 
 Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
                                        std::vector<BlockRecord>& damaged) {

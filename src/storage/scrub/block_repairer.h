@@ -14,6 +14,11 @@
 
 namespace petal {
 
+// Shortens `ranges` to `max_count` records, or to more if the further ones are lost. The index of
+// the first block must be resident.
+void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
+                 std::vector<BlockRange>& ranges);
+
 // Shortens `ranges` to one transfer, and returns its damaged records.
 Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
                                                             std::vector<BlockRange>& ranges);

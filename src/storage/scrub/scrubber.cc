@@ -283,10 +283,11 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
     const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
     PETAL_CO_RETURN_IF_ERROR(co_await LoadIndexPrefix(loop_, blocks, segment, step.end_block));
     if (FindMember(segment) == nullptr) co_return absl::NotFoundError("the replica was dropped");
-    BlockRange range{step.end_block, kSegmentBlockLimit};
+    std::vector<BlockRange> ranges(1, {step.end_block, kSegmentBlockLimit});
     const uint64_t max_count =
         budget.GetTransferSize(kRead, kUrgency, kStepRecordCount - record_count);
-    range.end = blocks.FindRangeEnd(segment, range, Tombstones::kHidingData, max_count).end;
+    LimitToStep(blocks, segment, max_count, ranges);
+    const BlockRange range = ranges.front();
     const Time start_time = loop_.GetTime();
     Future<StatusOr<RecordSet>> read(loop_);
     blocks.ReadRecords(segment, {&range, 1}, Tombstones::kHidingData, read.GetSetter());
