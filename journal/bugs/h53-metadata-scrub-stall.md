@@ -8,6 +8,9 @@
 
 **Fix.** It reads the log, the parity and the leaves in turns of that budget, like the scrub of data. Only the scrub of an orderly stop has no budget.
 
+At first, the pause after a pass was still 200 times its duration, which now consisted of waits. An independent tester (a model) of this fix found that. Under load the pause now follows from the number of reads,
+and a request for a pass verifies the superblocks and commit blocks also beside a running one.
+
 **Cost.** On a busy device a pass takes longer, so damaged metadata is found later.
 
-**Test.** `MetadataScrubLoadTest.RequestsDoNotStallOnASlowDevice`.
+**Tests.** `MetadataScrubLoadTest`, `MetadataRepairTest.SuperblockIsVerifiedBesideAPassThatWaitsForItsBudget`.

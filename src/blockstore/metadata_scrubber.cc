@@ -10,7 +10,11 @@ constexpr uint64_t kReadBlockCount = 64;
 }  // namespace
 
 void MetadataScrubber::StartPass(BlockStore::ScrubPacer pacer) {
-  if (IsRunning() || !log_.GetHealth().ok()) return;
+  if (!log_.GetHealth().ok()) return;
+  if (IsRunning()) {
+    if (!is_verifying_header_) tasks_.Spawn(VerifyHeader());
+    return;
+  }
   pacer_ = std::move(pacer);
   allowed_block_count_ = 0;
   tasks_.Spawn(RunPass());
@@ -26,8 +30,7 @@ Task<uint64_t> MetadataScrubber::WaitForBudget(uint64_t max_count) {
 
 Task<> MetadataScrubber::RunPass() {
   const uint64_t earlier_error_count = GetErrorCount();
-  co_await VerifySuperblocks();
-  co_await VerifyCommitBlocks();
+  co_await VerifyHeader();
   co_await VerifyOpenParity();
   co_await VerifyLog();
   const StoreState::ReplicaMap& replicas = store_.state.GetReplicas();
@@ -42,6 +45,13 @@ Task<> MetadataScrubber::RunPass() {
   log_.WaitDurable(durable.GetSetter());
   const Status status = co_await durable;
   if (status.ok()) MarkCovered("blockstore.metadata_repaired");
+}
+
+Task<> MetadataScrubber::VerifyHeader() {
+  is_verifying_header_ = true;
+  co_await VerifySuperblocks();
+  co_await VerifyCommitBlocks();
+  is_verifying_header_ = false;
 }
 
 Task<> MetadataScrubber::VerifySuperblocks() {

@@ -19,7 +19,8 @@ class MetadataScrubber {
         pager_(pager),
         on_log_damage_(std::move(on_log_damage)) {}
 
-  // Does nothing while a pass runs. A pass ends once its repairs are durable.
+  // While a pass runs, it only verifies the superblocks and commit blocks again. A pass ends once
+  // its repairs are durable.
   void StartPass(BlockStore::ScrubPacer pacer);
   bool IsRunning() const { return tasks_.GetTaskCount() != 0; }
   uint64_t GetErrorCount() const { return error_count_ + pager_.GetDamagedLeafCount(); }
@@ -32,6 +33,7 @@ class MetadataScrubber {
   Task<> RunPass();
   // Waits until it may read, and returns how many blocks: from 1 to `max_count`.
   Task<uint64_t> WaitForBudget(uint64_t max_count = 1);
+  Task<> VerifyHeader();
   Task<> VerifySuperblocks();
   Task<> VerifyCommitBlocks();
   Task<> VerifyLog();
@@ -49,6 +51,7 @@ class MetadataScrubber {
   Callback on_log_damage_;
   BlockStore::ScrubPacer pacer_;
   uint64_t allowed_block_count_ = 0;
+  bool is_verifying_header_ = false;
   uint64_t damaged_log_end_ = 0;
   uint64_t error_count_ = 0;
   TaskScope tasks_;

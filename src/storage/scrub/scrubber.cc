@@ -29,6 +29,8 @@ constexpr int kMetadataScrubIdleFactor = 200;
 // how many a slow device can take.
 constexpr double kIdleLoad = 0.02;
 constexpr uint64_t kLoadedMetadataReadCount = 2;
+// The device time that is assumed for such a read.
+constexpr Duration kMetadataReadTime = 100us;
 // The store's properties have a size limit.
 constexpr int kMaxMismatchCount = 16;
 
@@ -75,12 +77,18 @@ Task<> Scrubber::VerifySampleBlock() {
 Task<> Scrubber::RunMetadataPasses() {
   const Duration min_interval =
       std::min(store_.GetContext().node.GetTiming().scrub_period, kMetadataScrubInterval);
-  Duration scrub_duration{};
+  Duration pause = min_interval;
   while (true) {
-    co_await Sleep(loop_, std::max(min_interval, scrub_duration * kMetadataScrubIdleFactor));
+    co_await Sleep(loop_, pause);
     const Time start_time = loop_.GetTime();
     if (store_.GetId() != 0) co_await RunMetadataPass(start_time + kMetadataScrubInterval);
-    scrub_duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
+    const Duration duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
+    // Under load, a pass mostly waits for its budget and behind requests, which costs nothing.
+    const int64_t loaded_count = std::exchange(loaded_metadata_read_count_, 0);
+    const Duration cost =
+        loaded_count == 0 ? duration : std::min(duration, loaded_count * kMetadataReadTime);
+    pause = std::max(min_interval, cost * kMetadataScrubIdleFactor);
+    if (loaded_count != 0) pause -= std::min(pause, duration);
   }
 }
 
@@ -94,6 +102,7 @@ Task<> Scrubber::GrantMetadataReads(std::function<void(uint64_t)> on_granted) {
   const Semaphore::Permit turn =
       co_await store_.GetRepairBudget().WaitForTurn(RepairUrgency::kBackground);
   const bool is_idle = store_.GetLoadMeter().GetLoad(loop_.GetTime()) < kIdleLoad;
+  if (!is_idle) ++loaded_metadata_read_count_;
   on_granted(is_idle ? kStepRecordCount : kLoadedMetadataReadCount);
 }
 

@@ -69,6 +69,8 @@ class Scrubber {
   Time next_requested_metadata_scrub_time_;
   // Until this time, that scrub has no budget.
   Time unpaced_end_time_;
+  // Its reads under load since the last background pass.
+  int64_t loaded_metadata_read_count_ = 0;
   TaskScope tasks_;
 };
 

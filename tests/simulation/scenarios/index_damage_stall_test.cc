@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "blockstore/device_format.h"
 #include "simulation/checker/stored_leaves.h"
 #include "simulation/scenarios/open_loop.h"
 
@@ -159,6 +160,16 @@ TEST_F(MetadataScrubLoadTest, RequestsDoNotStallOnASlowDevice) {
   simulation_.RunFor(10s);
   ASSERT_OK(load.Stop());
   EXPECT_LT(load.GetWorstLatencyMs(), 40);
+}
+
+TEST_F(MetadataScrubLoadTest, SlowPassDoesNotPostponeTheNextOne) {
+  OpenLoop load(simulation_, cluster_, {"disk"}, kDiskSize, /*requests_per_second=*/400);
+  simulation_.RunFor(70s - simulation_.GetElapsedTime());
+  SimulatedDrive& drive = *GetStorage(0).GetDrives().front();
+  drive.FlipBit(/*offset=*/100);
+  simulation_.RunFor(55s);
+  ASSERT_OK(load.Stop());
+  EXPECT_TRUE(blockstore::DecodeSuperblock(*drive.CopyImage().at(0)).has_value());
 }
 
 }  // namespace

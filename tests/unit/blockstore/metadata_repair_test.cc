@@ -338,6 +338,18 @@ TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
   for (uint64_t i = 0; i < 500; ++i) ASSERT_EQ(ReadValue(i), i + 1);
 }
 
+TEST_F(MetadataRepairTest, SuperblockIsVerifiedBesideAPassThatWaitsForItsBudget) {
+  for (int count = 0; count < 10; ++count) SetNextProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  GetStore().StartMetadataScrub([this] { return Future<uint64_t>(host.GetLoop()); });
+  host.GetSimulation().RunFor(1s);
+  ASSERT_TRUE(GetStore().IsScrubbingMetadata());
+  host.GetDrive().FlipBit(/*offset=*/100);
+  GetStore().StartMetadataScrub();
+  host.GetSimulation().RunFor(1s);
+  EXPECT_TRUE(DecodeSuperblock(*host.GetDrive().CopyImage().at(0)).has_value());
+}
+
 // Such a read may take longer than a server waits for its device.
 TEST_F(MetadataRepairTest, OpenReadsNoBadSectorThatAScrubHasSuperseded) {
   for (int count = 0; count < 10; ++count) SetNextProperties();
