@@ -277,8 +277,10 @@ bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
                                      ? 0
                                      : quota_.GetGrantedBytes(context_.node.loop.GetEventTime());
   const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
-  return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
-         (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill);
+  const double fill = GetUsedFraction();
+  // Most of a grant stays unused, so it only has to fit, and may take the space above the limit.
+  return fill > (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill) ||
+         fill + static_cast<double>(granted_bytes) / capacity_bytes > kMaxTombstoneFill;
 }
 
 Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {
