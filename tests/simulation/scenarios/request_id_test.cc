@@ -1,6 +1,9 @@
 // A request with a --request-id is applied once, also across a metadata recovery.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
 
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -269,6 +272,29 @@ TEST_F(RequestIdTest, GroupWithAMissingSnapshotIsNotReportedAsCreated) {
       fmt::format("members {{ {} }} members {{ disk: 'other' snapshot: 'daily' }}", kSnapshot);
   EXPECT_THAT(GetMessage(CallWithKey("create_snapshot_group", group)),
               ::testing::HasSubstr("only 1 of the 2 snapshots"));
+}
+
+TEST_F(RequestIdTest, KnownBugRepeatedAttachReportsANewerAttachment) {
+  const std::string attachment = "name: 'other' gateway: 'gateway-0'";
+  ASSERT_OK(cluster_.CallAdmin("create_disk", kCreation));
+  ASSERT_OK(CallWithKey("attach_disk", attachment));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", attachment));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
+  const bool is_accepted = CallWithKey("attach_disk", attachment).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
+
+TEST_F(RequestIdTest, KnownBugRepeatedDrainSucceedsAlthoughARecoveryUndidIt) {
+  ASSERT_OK(CallWithKey("drain_server", "name: 'storage-3'"));
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  const bool is_accepted = CallWithKey("drain_server", "name: 'storage-3'").ok();
+  const SimulatedCluster::AdminResult listing = cluster_.CallAdmin("list_servers");
+  ASSERT_OK(listing);
+  const bool is_draining = std::ranges::any_of(
+      listing->servers(), [](const auto& server) { return server.state().starts_with("drain"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_accepted, is_draining), "is_accepted");
 }
 
 class UndoneRequestTest : public RequestIdTest {

@@ -144,6 +144,16 @@ TEST_F(ThreeCopyTest, RemovalReplacesTheCopiesOfAnotherDeadServer) {
   ASSERT_OK(cluster_.CallAdmin("remove_server", arguments, 1min));
 }
 
+TEST_F(ThreeCopyTest, RemovalDoesNotReplaceAServerThatIsBrieflyDown) {
+  ASSERT_OK(TakeOffline(*homes_[0]));
+  ASSERT_OK(TakeOffline(*homes_[1]));
+  const std::string arguments = "name: '" + homes_[0]->GetName() + "'";
+  ASSERT_FALSE(cluster_.CallAdmin("remove_server", arguments, 5s).ok());
+  homes_[1]->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_FALSE(HasReached("metadata.early_evacuation"));
+}
+
 TEST_F(ThreeCopyTest, SubstituteSurvivesTheThirdHome) {
   homes_[0]->Kill();
   ASSERT_OK(TakeOffline(*homes_[1]));

@@ -44,9 +44,14 @@ bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers,
 
 void EarlyEvacuation::SkipDelayOfPeers(StoreId store) {
   const GlobalState& state = context_.state;
+  // A pause or a clean stop must not start a re-mirroring.
+  const Duration min_absence = GetEvacuationDelay(context_.node.GetTiming()) / 8;
   for (const SegmentId id : state.stores.at(store).segments) {
     for (const StoreId home : state.GetHomes(id)) {
-      if (home != store && monitor_.IsDown(home)) undelayed_stores_.insert(home);
+      if (home != store && monitor_.IsDown(home) &&
+          monitor_.GetExclusions(home).GetUnplannedAbsence(context_.GetTime()) > min_absence) {
+        undelayed_stores_.insert(home);
+      }
     }
   }
 }
