@@ -297,6 +297,56 @@ TEST_F(RequestIdTest, KnownBugRepeatedDrainSucceedsAlthoughARecoveryUndidIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_accepted, is_draining), "is_accepted");
 }
 
+class LateGroupTest : public RequestIdTest {
+ protected:
+  LateGroupTest() : RequestIdTest({.storage_count = 8}, /*slot_count=*/2) {}
+
+  // Creates the disk "other" on servers that are not among `excluded`.
+  Status CreateDiskApartFrom(const std::vector<StorageNode*>& excluded) {
+    const auto is_excluded = [&](const pb::ReplicaInfo& replica) {
+      return std::ranges::count(excluded, replica.server(), &StorageNode::GetName) != 0;
+    };
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      const std::string fields = std::string(kCreation) + " slot_count: 2";
+      PETAL_RETURN_IF_ERROR(GetStatus(cluster_.CallAdmin("create_disk", fields)));
+      PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response,
+                             cluster_.CallAdmin("show_disk", "name: 'other'"));
+      if (std::ranges::none_of(response.disks(0).segments(0).replicas(), is_excluded))
+        return absl::OkStatus();
+      const std::string rename = fmt::format("name: 'other' new_name: 'unused-{}'", attempt);
+      PETAL_RETURN_IF_ERROR(GetStatus(cluster_.CallAdmin("rename_disk", rename)));
+    }
+    return absl::InternalError("every new disk uses an excluded server");
+  }
+};
+
+TEST_F(LateGroupTest, CancellationThatFindsTheGroupFinishedConfirmsEveryMember) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  const std::vector<StorageNode*> homes = ListReplicas("current");
+  ASSERT_OK(CreateDiskApartFrom(homes));
+  simulation_.RunFor(30s);
+  for (StorageNode* home : homes) home->Pause();
+  const std::string first_member = "disk: 'other' snapshot: 'daily'";
+  const std::string group =
+      fmt::format("members {{ {} }} members {{ {} }}", first_member, kSnapshot);
+  std::optional<Status> creation;
+  auto tasks = std::make_unique<TaskScope>();
+  tasks->Spawn(
+      SendRequest(MakeKeyedRequest("create_snapshot_group", group, kKey, false), creation));
+  simulation_.RunFor(50ms);
+  ASSERT_FALSE(creation.has_value());
+  tasks.reset();
+  ASSERT_OK(CallWithKey("cancel_snapshot", first_member, kKey, /*has_request_id=*/false));
+  DestroyMetadata();
+  for (StorageNode* home : homes) {
+    home->Kill();
+    home->Start();
+  }
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  EXPECT_EQ(ShowDisk().snapshots_size(), 1);
+}
+
 class UndoneRequestTest : public RequestIdTest {
  protected:
   UndoneRequestTest() : RequestIdTest({.storage_count = 6}, /*slot_count=*/2) {}

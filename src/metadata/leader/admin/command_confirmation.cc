@@ -31,6 +31,18 @@ std::vector<StoreId> ListDiskStores(const GlobalState& state, const std::string&
   return stores;
 }
 
+// Returns the disks that have a snapshot of the request with `idempotency_key`.
+std::vector<std::string> ListGroupMembers(const GlobalState& state, uint64_t idempotency_key) {
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : state.disks) {
+    if (std::ranges::count(disk.record.snapshots(), idempotency_key,
+                           &pb::SnapshotRecord::idempotency_key) != 0) {
+      names.push_back(disk.record.name());
+    }
+  }
+  return names;
+}
+
 // Returns connected stores among `candidates`, each on another server.
 std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& sessions,
                                   const std::vector<StoreId>& candidates) {
@@ -142,7 +154,7 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      std::shared_ptr<Channel> client, pb::AdminRequest request,
                                      Task<CallResult> handler) {
   const GlobalState& state = context.state;
-  const std::vector<std::string> disk_names = ListChangedDisks(request);
+  std::vector<std::string> disk_names = ListChangedDisks(request);
   if (disk_names.empty() && !ChangesMembership(request)) {
     CallResult result = co_await handler;
     // These requests must work without storage servers, so only their keys are saved, if possible.
@@ -163,6 +175,13 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
+  // A cancellation names one member, and its success reports the whole group as created.
+  if (request.has_cancel_snapshot()) {
+    const std::vector<std::string> members = ListGroupMembers(state, request.idempotency_key());
+    bool is_saved = members.size() < 2;
+    if (!is_saved) is_saved = co_await backups.RequestBackup();
+    if (!is_saved) disk_names.insert(disk_names.end(), members.begin(), members.end());
+  }
   for (size_t index = 1; index < disk_names.size(); ++index) {
     PETAL_CO_RETURN_IF_ERROR(
         co_await ConfirmDiskRecord(context, monitor, sessions, backups, disk_names[index]));
