@@ -23,6 +23,8 @@ constexpr int kMissedHeartbeatCount = 2;
 constexpr Duration kStallTime = 5s;
 // A release that no other gateway awaits does not hold new requests behind one of this age.
 constexpr Duration kNeedlessReleaseTimeout = 500ms;
+// For how long the owner of a shared disk keeps it after a negotiation has polled or ended.
+constexpr Duration kNegotiationHoldTime = 250ms;
 constexpr Duration kMinErrorReportTime = 1min;
 // Requests this soon after an error may have been sent before the guest was paused for it.
 constexpr Duration kGuestPauseDelay = 1s;
@@ -131,6 +133,7 @@ void DiskSession::SetGeneration(Generation generation) {
   may_lack_members_ = true;
   if (generation != 0) {
     last_generation_ = generation;
+    acquisition_time_ = context_.GetLoop().GetTime();
     for (const uint32_t index : std::exchange(full_segments_, {})) pipeline_.WithdrawWrites(index);
   }
   // Parts of the unfinished writes may be durable below a pending cut, so the rest goes there too.
@@ -157,13 +160,31 @@ void DiskSession::UpdateExclusiveGeneration(Generation skipped_count) {
 }
 
 bool DiskSession::RequestExclusiveAccess() {
+  const Time now = context_.GetLoop().GetTime();
   if (may_have_been_shared_ && generation_ == 0) {
-    access_request_deadline_ = context_.GetLoop().GetTime() + kOwnerRetryInterval;
+    access_request_deadline_ = now + kOwnerRetryInterval;
+    // The view that grants the disk may already request its release.
+    HoldForNegotiation();
     UpdateOwnership();
     return false;
   }
-  return std::ranges::none_of(
+  const bool is_exclusive = std::ranges::none_of(
       segments_, [](const Segment& segment) { return segment.GetExclusiveTime() == Time::max(); });
+  if (!view_.is_shared()) return is_exclusive;
+  // A series of negotiations must not starve the gateway that has asked for the disk.
+  const bool may_postpone_release =
+      is_exclusive ? std::exchange(negotiated_generation_, generation_) != generation_
+                   : now < acquisition_time_ + kStallTime;
+  if (may_postpone_release || !view_.release_requested()) HoldForNegotiation();
+  return is_exclusive;
+}
+
+void DiskSession::HoldForNegotiation() {
+  hold_timer_.Start(kNegotiationHoldTime, [this] {
+    UpdateReleasePostponement();
+    UpdateOwnership();
+  });
+  UpdateReleasePostponement();
 }
 
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
@@ -234,9 +255,11 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
 }
 
 void DiskSession::UpdateReleasePostponement() {
-  is_release_postponed_ = view_.release_requested() && !view_.is_shared() && generation_ != 0 &&
-                          generation_ != detached_generation_ &&
-                          HasRequestBefore(context_.GetLoop().GetTime() - kNeedlessReleaseTimeout);
+  is_release_postponed_ =
+      view_.release_requested() && generation_ != 0 && generation_ != detached_generation_ &&
+      (view_.is_shared()
+           ? IsHeldForNegotiation()
+           : HasRequestBefore(context_.GetLoop().GetTime() - kNeedlessReleaseTimeout));
   if (!is_release_postponed_) return;
   for (Request* request : std::exchange(deferred_, {})) pipeline_.Submit(*request);
 }
@@ -277,7 +300,7 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     return pb::OwnerRequest::RELEASE;
   }
   if (view_.has_pending_snapshot()) return group_cut_.ChooseAction(view_);
-  if (!view_.release_requested() || flattener_.IsRunning() ||
+  if (!view_.release_requested() || flattener_.IsRunning() || IsHeldForNegotiation() ||
       (generation_ != 0 && !pipeline_.IsIdle())) {
     return std::nullopt;
   }

@@ -80,9 +80,18 @@ class DiskSession {
   void SubmitAdmitted(Request& request);
   bool HasExport(Layer snapshot_layer) const;
   bool IsAdmitting() const {
-    return generation_ != 0 && (!view_.release_requested() || is_release_postponed_);
+    // A restored session has `is_release_postponed_`, but no hold.
+    return generation_ != 0 &&
+           (!view_.release_requested() ||
+            (is_release_postponed_ && (!view_.is_shared() || IsHeldForNegotiation())));
   }
-  // Admits requests while one is stuck and the gateway that asked for the disk has been detached.
+  bool IsHeldForNegotiation() const {
+    return hold_timer_.IsPending() && generation_ != 0 && view_.is_shared();
+  }
+  // Postpones a release, so that a negotiation can end and its client's first write can arrive.
+  void HoldForNegotiation();
+  // Admits requests during that hold, and while one is stuck and the gateway that asked for the
+  // disk has been detached.
   void UpdateReleasePostponement();
   void SetGeneration(Generation generation);
   // Tells the segments if another gateway may have served a client of this attachment.
@@ -148,6 +157,11 @@ class DiskSession {
   bool may_have_been_shared_ = false;
   // Until this time, RequestExclusiveAccess acquires the disk as a request does.
   Time access_request_deadline_;
+  // When `last_generation_` began.
+  Time acquisition_time_;
+  // The last generation in which RequestExclusiveAccess has returned true.
+  Generation negotiated_generation_ = 0;
+  Timer hold_timer_{context_.GetLoop()};
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;
