@@ -160,7 +160,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   request.unassigned_length -= part.size();
   if (request.unassigned_length != 0) return Step::kNeedsInput;
   if (operation != nullptr) {
-    if (const Step step = PassFence(/*is_write=*/true); step != Step::kProgress) return step;
+    if (const Step step = PassFence(); step != Step::kProgress) return step;
     if (operation->ticket) operation->ticket->MarkSubmitted();
     receiving_operation_ = nullptr;
     SubmitOperation(*operation);
@@ -188,9 +188,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
     if (receiving_operation_ == nullptr) return Step::kBlocked;
   }
   if (is_first) {
-    const Step step =
-        PassFence(header.command == Command::kTrim || header.command == Command::kWriteZeroes);
-    if (step != Step::kProgress) return step;
+    if (const Step step = PassFence(); step != Step::kProgress) return step;
   }
   NbdOperation* operation = std::exchange(receiving_operation_, nullptr);
   request.unassigned_length -= length;
@@ -221,8 +219,12 @@ void NbdTransmission::SubmitOperation(NbdOperation& operation) {
   operation.disk_request = disk_->GetLastRequestId();
 }
 
-NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
-  const ConnectionFence::Result result = fence_.AdmitRequest(is_write);
+NbdTransmission::Step NbdTransmission::PassFence() {
+  const Command command = current_request_->header.command;
+  auto kind = ConnectionFence::RequestKind::kWrite;
+  if (command == Command::kRead) kind = ConnectionFence::RequestKind::kRead;
+  if (command == Command::kBlockStatus) kind = ConnectionFence::RequestKind::kQuery;
+  const ConnectionFence::Result result = fence_.AdmitRequest(kind, receiving_operation_);
   if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
   return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }
@@ -302,8 +304,10 @@ Disk::ExtentsCallback NbdTransmission::BindBlockStatus(NbdOperation& operation) 
   return [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
     if (extents.ok() && stream_ != nullptr) {
       if (features_.bitmap_layer != 0) return QueryChanges(operation, *extents);
-      nbd::WriteBlockStatusChunk(replies_, operation.request->header, nbd::kAllocationContextId,
-                                 *extents, /*is_final=*/true);
+      const uint32_t described_length =
+          nbd::WriteBlockStatusChunk(replies_, operation.request->header, nbd::kAllocationContextId,
+                                     *extents, /*is_final=*/true);
+      fence_.FinishQuery(&operation, described_length);
       operation.request->is_replied = true;
     }
     OnOperationDone(operation, extents.status());
@@ -332,6 +336,9 @@ void NbdTransmission::QueryChanges(NbdOperation& operation, std::vector<DiskExte
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
   operation.disk_request = 0;
+  // A query that has failed, or that has a dirty bitmap, counts with its whole range.
+  if (operation.request->header.command == Command::kBlockStatus)
+    fence_.FinishQuery(&operation, operation.length);
   // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
   if (absl::IsCancelled(status) && stream_ != nullptr) {
     if (!features_.is_direct) {

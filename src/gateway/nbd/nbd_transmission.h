@@ -61,7 +61,7 @@ class NbdTransmission {
   Step ReceivePayload(ByteSpan& input);
   Step SubmitNextOperation();
   // Returns kProgress once the current request may be submitted.
-  Step PassFence(bool is_write);
+  Step PassFence();
 
   // Returns null if a limit is reached.
   NbdOperation* CreateOperation(uint32_t length);

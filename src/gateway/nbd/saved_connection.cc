@@ -60,6 +60,10 @@ void ConnectionFence::SaveState(pb::SavedConnectionFence& saved) const {
     saved.add_foreign_range_bounds(bytes.begin);
     saved.add_foreign_range_bounds(bytes.end);
   }
+  for (const Access& query : foreign_queries_) {
+    saved.add_foreign_range_bounds(query.begin);
+    saved.add_foreign_range_bounds(query.end);
+  }
 }
 
 void ConnectionFence::RestoreState(const pb::SavedConnectionFence& saved) {

@@ -46,5 +46,28 @@ TEST_F(NbdTakeoverTest, StalledWriteOfAPossibleProxyMayFollowNoOverlappingReques
   disk.SetStalled(false);
 }
 
+TEST_F(NbdTakeoverTest, WriteOfAPossibleProxyDoesNotFollowAnUnansweredQuery) {
+  RestartServer({.allows_multi_conn = false});
+  RecordingStream& writer = Connect("disk");
+  disk.SetStalled(true);
+  Send(writer, EncodeWrite(kBlockSize, "old"));
+  RunUntil([&] { return disk.GetPendingCount() == 1; });
+  const Requester& requester = *disk.last_requester;
+  Send(StartNegotiation(),
+       EncodeOption(nbd::Option::kStructuredReply) +
+           EncodeOption(nbd::Option::kSetMetaContext,
+                        EncodeString("disk") + EncodeUint32(1) + EncodeString("base:allocation")) +
+           EncodeGo("disk") + EncodeRequest(nbd::Command::kBlockStatus, 0, kMiB));
+  RunUntil([&] { return disk.GetPendingCount() == 2; });
+  EXPECT_FALSE(requester.MayFollowOtherConnections(kBlockSize, 3));
+
+  Send(writer, EncodeWrite(0, "old"));
+  RunFor(20ms);
+  EXPECT_EQ(disk.GetPendingCount(), 2);
+  disk.SetStalled(false);
+  WaitUntilClosed(writer);
+  EXPECT_NE(disk.contents.substr(0, 3), "old");
+}
+
 }  // namespace
 }  // namespace petal
