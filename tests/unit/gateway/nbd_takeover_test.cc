@@ -69,5 +69,20 @@ TEST_F(NbdTakeoverTest, WriteOfAPossibleProxyDoesNotFollowAnUnansweredQuery) {
   EXPECT_NE(disk.contents.substr(0, 3), "old");
 }
 
+TEST_F(NbdTakeoverTest, QemuToolsThatForwardRequestsAreNotDirect) {
+  RestartServer({.allows_multi_conn = false});
+  for (const auto& [name, is_direct] :
+       {std::pair("qemu-system-x86", true), std::pair("qemu-nbd", false),
+        std::pair("qemu-storage-daemon", false)}) {
+    ASSERT_EQ(prctl(PR_SET_NAME, name), 0);
+    RecordingStream& client = Connect("disk");
+    EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(0, "new")), nbd::Error::kNone);
+    Send(client, EncodeWrite(0, "old"));
+    RunUntil(
+        [&] { return client.IsClosed() || client.received.size() == sizeof(nbd::SimpleReply); });
+    EXPECT_EQ(disk.contents.substr(0, 3), is_direct ? "old" : "new") << name;
+  }
+}
+
 }  // namespace
 }  // namespace petal
