@@ -100,10 +100,12 @@ class NbdServer::Connection final : public StreamHandler {
     return server_.tls_policy_ ? server_.tls_policy_->check_client(client) : absl::OkStatus();
   }
 
-  void Close() {
+  // `has_stream_failed`: the stream has ended for a cause other than its peer, such as a timeout.
+  void Close(bool has_stream_failed = false) {
     if (transmission_) transmission_->Abandon();
     const bool has_client_closed =
-        stream_ && transmission_ && (transmission_->IsDisconnecting() || stream_->IsPeerClosed());
+        stream_ && transmission_ &&
+        (transmission_->IsDisconnecting() || (!has_stream_failed && stream_->IsPeerClosed()));
     FileDescriptor socket = DuplicateSocketIfInputMayFollow();
     stream_.reset();
     if (socket.IsOpen()) server_.lingering_sockets_.AddSocket(std::move(socket));
@@ -175,7 +177,7 @@ class NbdServer::Connection final : public StreamHandler {
   void OnClosed(const Status& status) override {
     if (absl::IsUnauthenticated(status))
       spdlog::warn("refusing an NBD client: {}", GetMessage(status));
-    Close();
+    Close(/*has_stream_failed=*/!absl::IsAborted(status));
   }
 
  private:
