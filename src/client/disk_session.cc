@@ -25,6 +25,8 @@ constexpr Duration kStallTime = 5s;
 constexpr Duration kNeedlessReleaseTimeout = 500ms;
 // For how long the owner of a shared disk keeps it after a negotiation has polled or ended.
 constexpr Duration kNegotiationHoldTime = 250ms;
+// A negotiation waits this long for the handover of a further segment.
+constexpr Duration kSegmentHandoverTimeout = 3s;
 constexpr Duration kMinErrorReportTime = 1min;
 // Requests this soon after an error may have been sent before the guest was paused for it.
 constexpr Duration kGuestPauseDelay = 1s;
@@ -168,15 +170,26 @@ bool DiskSession::RequestExclusiveAccess() {
     UpdateOwnership();
     return false;
   }
-  const bool is_exclusive = std::ranges::none_of(
-      segments_, [](const Segment& segment) { return segment.GetExclusiveTime() == Time::max(); });
-  if (!view_.is_shared()) return is_exclusive;
+  bool is_complete = true;
+  std::optional<Time> last_handover_time;
+  for (const Segment& segment : segments_) {
+    const Time time = segment.GetExclusiveTime();
+    if (time == Time::max()) {
+      is_complete = false;
+    } else {
+      last_handover_time = std::max(last_handover_time.value_or(time), time);
+    }
+  }
+  // The remaining segments are unavailable. A write to one of them will close its connection.
+  const bool is_ready =
+      is_complete || (last_handover_time && now > *last_handover_time + kSegmentHandoverTimeout);
+  if (!view_.is_shared()) return is_ready;
   // A series of negotiations must not starve the gateway that has asked for the disk.
   const bool may_postpone_release =
-      is_exclusive ? std::exchange(negotiated_generation_, generation_) != generation_
-                   : now < acquisition_time_ + kStallTime;
+      is_ready ? std::exchange(negotiated_generation_, generation_) != generation_
+               : last_handover_time || now < acquisition_time_ + kStallTime;
   if (may_postpone_release || !view_.release_requested()) HoldForNegotiation();
-  return is_exclusive;
+  return is_ready;
 }
 
 void DiskSession::HoldForNegotiation() {
