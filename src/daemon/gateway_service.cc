@@ -62,8 +62,9 @@ StatusOr<uint32_t> ChooseThreadCount(const GatewayConfig& config) {
 
 StatusOr<HostMemory> OpenHostMemory(const GatewayDaemon& daemon) {
   const int id = daemon.handover->IsSuccessor() ? daemon.handover->GetOffer().host_memory_id() : -1;
-  if (id >= 0) return HostMemory::Attach(id, HostWatermarks::kMemorySize);
-  return HostMemory::Open(daemon.config_path, HostWatermarks::kMemoryLayout,
+  const std::string& cluster_id = daemon.options.client.cluster.cluster_id;
+  if (id >= 0) return HostMemory::Attach(cluster_id, id, HostWatermarks::kMemorySize);
+  return HostMemory::Open(cluster_id, daemon.config_path, HostWatermarks::kMemoryLayout,
                           HostWatermarks::kMemorySize);
 }
 

@@ -22,8 +22,8 @@ HostCounter* HostCounterTable::GetCounter(const std::string& store_uuid) {
   const uint64_t uuid_hash = XXH3_64bits(store_uuid.data(), store_uuid.size()) | 1;
   const std::lock_guard lock(mutex_);
   if (!memory_) {
-    memory_ =
-        HostMemory::Open(config_path_, "storage 1", kHostCounterCount * sizeof(HostCounterEntry));
+    memory_ = HostMemory::Open(cluster_id_, config_path_, "storage 1",
+                               kHostCounterCount * sizeof(HostCounterEntry));
   }
   auto* entries = reinterpret_cast<HostCounterEntry*>(memory_->GetBytes().data());
   for (HostCounterEntry& entry : std::span(entries, kHostCounterCount)) {

@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <set>
 #include <string>
@@ -23,6 +24,7 @@ namespace petal {
 namespace {
 
 // A segment begins with its name, kSegmentNamePrefix + "LAYOUT\nCONFIG_PATH", padded with zeros.
+// The padding ends with the hash of its cluster's ID, which is 0 in a segment of release 0.6.0.
 constexpr size_t kSegmentNameSize = 64 * kKiB;
 constexpr std::string_view kSegmentNamePrefix = "petal host memory ";
 // The top byte of every key, so that few segments of other programs are inspected.
@@ -46,6 +48,14 @@ SegmentMapping AttachSegment(int id, int flags) {
 std::string_view GetSegmentName(const SegmentMapping& mapping) {
   const auto* text = reinterpret_cast<const char*>(mapping.get());
   return {text, strnlen(text, kSegmentNameSize)};
+}
+
+uint64_t HashClusterId(std::string_view cluster_id) {
+  return XXH3_64bits(cluster_id.data(), cluster_id.size()) | 1;
+}
+
+std::atomic<uint64_t>& GetClusterHash(const SegmentMapping& mapping) {
+  return *(reinterpret_cast<std::atomic<uint64_t>*>(mapping.get() + kSegmentNameSize) - 1);
 }
 
 // Another user could forge the content of any other segment.
@@ -97,21 +107,26 @@ SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segmen
   return mapping;
 }
 
-// Also sets `id`.
-StatusOr<SegmentMapping> OpenSegment(const std::string& name, size_t segment_size, int& id) {
+// Returns null if no segment has `name`. Sets `id`, and `key` to that of the segment, or else to a
+// free key or 0.
+SegmentMapping FindSegment(const std::string& name, size_t segment_size, int& id, key_t& key) {
   const uint64_t hash =
       XXH3_64bits_withSeed(name.data(), name.size(), geteuid()) >> (64 - kSegmentKeyHashBits);
   key_t free_key = 0;
   for (uint64_t index = 0; index < kSegmentKeyCount; ++index) {
-    const key_t key = kSegmentKeyPrefix << kSegmentKeyHashBits |
-                      static_cast<key_t>((hash + index) % (uint64_t{1} << kSegmentKeyHashBits));
+    key = kSegmentKeyPrefix << kSegmentKeyHashBits |
+          static_cast<key_t>((hash + index) % (uint64_t{1} << kSegmentKeyHashBits));
     id = shmget(key, 0, 0);
     if (id < 0 && free_key == 0) free_key = key;
-    if (SegmentMapping mapping = AttachNamedSegment(id, name, segment_size)) {
-      spdlog::info("host memory: reusing shared memory segment {:#x}", key);
-      return mapping;
-    }
+    if (SegmentMapping mapping = AttachNamedSegment(id, name, segment_size)) return mapping;
   }
+  key = free_key;
+  return nullptr;
+}
+
+// Also sets `id`.
+StatusOr<SegmentMapping> CreateSegment(const std::string& name, size_t segment_size, key_t free_key,
+                                       int& id) {
   if (free_key == 0)
     return absl::ResourceExhaustedError("no key of a shared memory segment is free");
   RemoveSurplusSegments();
@@ -125,9 +140,30 @@ StatusOr<SegmentMapping> OpenSegment(const std::string& name, size_t segment_siz
   return mapping;
 }
 
+// The first cluster at `config_path` uses the name without `cluster_id`, which release 0.6.0 also
+// finds. Any other cluster leaves that segment unchanged. Also sets `id`.
+StatusOr<SegmentMapping> OpenSegment(std::string_view cluster_id, const std::string& config_path,
+                                     std::string_view layout, size_t segment_size, int& id) {
+  const std::string cluster_name = fmt::format("{}{} {:x}\n{}", kSegmentNamePrefix, layout,
+                                               HashClusterId(cluster_id), config_path);
+  key_t key = 0;
+  SegmentMapping mapping = FindSegment(cluster_name, segment_size, id, key);
+  if (mapping == nullptr) {
+    const key_t free_cluster_key = key;
+    const std::string name = fmt::format("{}{}\n{}", kSegmentNamePrefix, layout, config_path);
+    mapping = FindSegment(name, segment_size, id, key);
+    if (mapping == nullptr) return CreateSegment(name, segment_size, key, id);
+    const uint64_t cluster_hash = GetClusterHash(mapping);
+    if (cluster_hash != 0 && cluster_hash != HashClusterId(cluster_id))
+      return CreateSegment(cluster_name, segment_size, free_cluster_key, id);
+  }
+  spdlog::info("host memory: reusing shared memory segment {:#x}", key);
+  return mapping;
+}
+
 }  // namespace
 
-StatusOr<HostMemory> HostMemory::Attach(int id, size_t size) {
+StatusOr<HostMemory> HostMemory::Attach(std::string_view cluster_id, int id, size_t size) {
   const SegmentMapping mapping = AttachSegment(id, 0);
   shmid_ds attributes{};
   if (mapping == nullptr || shmctl(id, IPC_STAT, &attributes) != 0 ||
@@ -135,6 +171,8 @@ StatusOr<HostMemory> HostMemory::Attach(int id, size_t size) {
     return absl::FailedPreconditionError(
         fmt::format("shared memory segment {} is not host memory of {} bytes", id, size));
   }
+  // A process of release 0.6.0 ignores the hash.
+  GetClusterHash(mapping) = HashClusterId(cluster_id);
   return HostMemory(id, {mapping, mapping.get() + kSegmentNameSize}, size);
 }
 
@@ -143,15 +181,17 @@ bool HostMemory::IsShared() const {
   return id_ >= 0 && (shmctl(id_, IPC_STAT, &attributes) != 0 || attributes.shm_nattch > 1);
 }
 
-HostMemory HostMemory::Open(const std::filesystem::path& config_path, std::string_view layout,
-                            size_t size) {
+HostMemory HostMemory::Open(std::string_view cluster_id, const std::filesystem::path& config_path,
+                            std::string_view layout, size_t size) {
   std::error_code error;
-  const std::string name =
-      fmt::format("{}{}\n{}", kSegmentNamePrefix, layout,
-                  std::filesystem::weakly_canonical(config_path, error).string());
   int id = -1;
-  const StatusOr<SegmentMapping> mapping = OpenSegment(name, kSegmentNameSize + size, id);
-  if (mapping.ok()) return {id, {*mapping, mapping->get() + kSegmentNameSize}, size};
+  const StatusOr<SegmentMapping> mapping =
+      OpenSegment(cluster_id, std::filesystem::weakly_canonical(config_path, error), layout,
+                  kSegmentNameSize + size, id);
+  if (mapping.ok()) {
+    GetClusterHash(*mapping) = HashClusterId(cluster_id);
+    return {id, {*mapping, mapping->get() + kSegmentNameSize}, size};
+  }
 
   spdlog::warn("{}; a crash of this process will count as a reboot of its machine",
                GetMessage(mapping.status()));

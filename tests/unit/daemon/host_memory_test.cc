@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <functional>
 #include <iostream>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -23,7 +24,11 @@ class HostMemoryTest : public TemporaryDirectoryTest {
   HostMemory OpenMemory(const std::string& config_name, std::string_view layout = "test 1",
                         size_t size = kMiB) {
     EXPECT_EQ(WriteFile(GetDirectory() / config_name, ""), absl::OkStatus());
-    return HostMemory::Open(GetDirectory() / config_name, layout, size);
+    return HostMemory::Open("cluster", GetDirectory() / config_name, layout, size);
+  }
+
+  HostMemory OpenClusterMemory(const std::string& cluster_id) {
+    return HostMemory::Open(cluster_id, GetDirectory() / "node.toml", "test 1", kMiB);
   }
 
   static uint8_t& GetLastByte(const HostMemory& memory) { return memory.GetBytes()[kMiB - 1]; }
@@ -62,6 +67,33 @@ TEST_F(HostMemoryTest, ContentOfAnotherLayoutOrSizeIsNotUsed) {
   });
 }
 
+TEST_F(HostMemoryTest, EachClusterAtOnePathKeepsItsOwnContent) {
+  RunInIpcNamespace([this] {
+    constexpr uint8_t kClusterCount = 20;
+    for (uint8_t index = 1; index <= kClusterCount; ++index)
+      EXPECT_EQ(std::exchange(GetLastByte(OpenClusterMemory(std::to_string(index))), index), 0);
+    for (uint8_t index = 1; index <= kClusterCount; ++index)
+      EXPECT_EQ(GetLastByte(OpenClusterMemory(std::to_string(index))), index);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, SegmentWithoutAClusterHashBelongsToItsNextUser) {
+  RunInIpcNamespace([this] {
+    // Release 0.6.0 leaves the bytes before the content zero.
+    std::fill_n(OpenMemory("node.toml").GetBytes().data() - sizeof(uint64_t), sizeof(uint64_t), 0);
+    EXPECT_EQ(GetLastByte(OpenClusterMemory("upgraded")), 7);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 0);
+  });
+}
+
+TEST_F(HostMemoryTest, SegmentOfAHandoverBelongsToTheClusterOfTheSuccessor) {
+  RunInIpcNamespace([this] {
+    EXPECT_TRUE(HostMemory::Attach("upgraded", OpenMemory("node.toml").GetId(), kMiB).ok());
+    EXPECT_EQ(GetLastByte(OpenClusterMemory("upgraded")), 7);
+  });
+}
+
 TEST_F(HostMemoryTest, ContentSurvivesAProcessThatCannotExit) {
   RunInIpcNamespace([this] {
     const HostMemory hung = OpenMemory("node.toml");
@@ -90,7 +122,8 @@ TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
     constexpr int kSegmentCount = 520;
     std::vector<int> ids(kSegmentCount);
     for (int index = 0; index < kSegmentCount; ++index)
-      ids[index] = HostMemory::Open(GetDirectory() / std::to_string(index), "test 1", 1).GetId();
+      ids[index] =
+          HostMemory::Open("cluster", GetDirectory() / std::to_string(index), "test 1", 1).GetId();
     const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
     EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
     EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);

@@ -10,8 +10,8 @@ class HostWatermarksTest : public TemporaryDirectoryTest {
   static constexpr uint64_t kInstance = 7;
 
   HostWatermarks OpenStore() {
-    return HostWatermarks(HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout,
-                                           256 * sizeof(StoredWatermark)));
+    return HostWatermarks(HostMemory::Open(
+        "cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 256 * sizeof(StoredWatermark)));
   }
 };
 
@@ -41,7 +41,8 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
     std::string content = ReadFile(path).value();
     if (is_damaged) ++content.back();
     ASSERT_TRUE(WriteFile(path, content).ok());
-    HostWatermarks rebooted(HostMemory::Open(path, HostWatermarks::kMemoryLayout, 4 * kKiB));
+    HostWatermarks rebooted(
+        HostMemory::Open("cluster", path, HostWatermarks::kMemoryLayout, 4 * kKiB));
     rebooted.RestoreFinalArrays(path);
     EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
   }
@@ -71,7 +72,8 @@ TEST_F(HostWatermarksTest, RetainedVersionsOnlyRiseAndSurviveARestart) {
 }
 
 TEST_F(HostWatermarksTest, RetainedArraysAreLimited) {
-  HostWatermarks store(HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kMiB));
+  HostWatermarks store(
+      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kMiB));
   const auto retire_disk = [&](DiskId disk, uint64_t installation_id) {
     store.CreateArray(kInstance, disk, kMaxSlotCount).value()[0].Store({1, 1});
     store.RetireArray(kInstance, disk, installation_id);
@@ -122,11 +124,11 @@ TEST_F(HostWatermarksTest, ArrayIsRemovedAndReusedOnlyAfterItsLastUser) {
 // A gateway of release 0.6.0 can store to a record that it has freed.
 TEST_F(HostWatermarksTest, SuccessorDoesNotReuseARecordThatItsPredecessorMayWrite) {
   const HostMemory memory =
-      HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB);
+      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB);
   HostWatermarks predecessor(memory);
   StoredWatermark* const entry = predecessor.CreateArray(kInstance, /*disk=*/1, 1).value().get();
   predecessor.RemoveArray(kInstance, /*disk=*/1);
-  HostWatermarks successor(HostMemory::Attach(memory.GetId(), 4 * kKiB).value());
+  HostWatermarks successor(HostMemory::Attach("cluster", memory.GetId(), 4 * kKiB).value());
   const WatermarkArray array = successor.CreateArray(kInstance, /*disk=*/2, 1).value();
   entry->Store({3, 4});
   EXPECT_EQ(array[0].Load(), Version());
