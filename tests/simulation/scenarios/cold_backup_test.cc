@@ -12,12 +12,14 @@ constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
 
 class ColdBackupTest : public MirrorScenario {
  protected:
-  ColdBackupTest() : MirrorScenario({.storage_count = 2}) {}
+  explicit ColdBackupTest(bool is_hot_backup = false)
+      : MirrorScenario({.storage_count = 2}), is_hot_backup_(is_hot_backup) {}
 
   // Leaves every node stopped, and the servers with images that lack a write.
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
-    DetachAndStop();
+    DetachDisk();
+    if (!is_hot_backup_) StopAllNodes();
     std::vector<MetadataNode::Image> metadata_images;
     for (MetadataNode& node : cluster_.GetMetadataNodes())
       metadata_images.push_back(node.SaveImage());
@@ -26,7 +28,8 @@ class ColdBackupTest : public MirrorScenario {
     StartAllNodes();
     ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
     ASSERT_OK(RunRequest(kWriteFirstBlock));
-    DetachAndStop();
+    DetachDisk();
+    StopAllNodes();
     for (size_t index = 0; index < metadata_images.size(); ++index)
       cluster_.GetMetadataNodes()[index].RestoreImage(metadata_images[index]);
     cluster_.GetAgreementChecker().ForgetChosenValues();
@@ -34,9 +37,12 @@ class ColdBackupTest : public MirrorScenario {
     right_->RestoreImage(right_image);
   }
 
-  void DetachAndStop() {
+  void DetachDisk() {
     ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
     simulation_.RunFor(5s);
+  }
+
+  void StopAllNodes() {
     for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
   }
 
@@ -56,7 +62,7 @@ class ColdBackupTest : public MirrorScenario {
   }
 
   // Only --accept-data-loss then lets the cluster continue from the backup.
-  void ExpectRecoveryToBeRefused() {
+  void ExpectRecoveryToBeRefused(bool needs_disk_recovery = false) {
     for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
     auto& members = cluster_.GetMetadataNodes();
     for (MetadataNode& node : members) {
@@ -67,6 +73,9 @@ class ColdBackupTest : public MirrorScenario {
     ASSERT_TRUE(absl::StrContains(status.message(), "may be old images")) << status;
     ASSERT_OK(RunMetadataRecovery(cluster_, members[0], {.accepts_data_loss = true}));
     StartAllNodes();
+    if (needs_disk_recovery) {
+      ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
+    }
     ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
     ASSERT_OK(RunRequest(kWriteFirstBlock));
   }
@@ -76,6 +85,9 @@ class ColdBackupTest : public MirrorScenario {
     const Status status = cluster_.CallAdmin("attach_disk", kAttachment).status();
     EXPECT_TRUE(absl::StrContains(status.message(), "metadata recover")) << status;
   }
+
+ private:
+  const bool is_hot_backup_;
 };
 
 TEST_F(ColdBackupTest, HostsOfAllServersRevealIt) { ExpectRollbackToBeReported(); }
@@ -129,6 +141,33 @@ TEST_F(ColdBackupTest, LastUpdateOfAGatewayStopsTheRecovery) {
   RebootAllMachinesExcept(GetGateway(1));
   StartAllNodes();
   ExpectRecoveryToBeRefused();
+}
+
+// The images are of the same term as the changes that they lack.
+class HotBackupTest : public ColdBackupTest {
+ protected:
+  HotBackupTest() : ColdBackupTest(/*is_hot_backup=*/true) {}
+
+  // The restored servers begin a new term and readmit every replica before `witness` starts.
+  void StartWitnessLast(SimulatedNode& witness) {
+    RebootAllMachinesExcept(witness);
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node != &witness) node->Start();
+    }
+    simulation_.RunFor(10s);
+    StartAllNodes();
+  }
+};
+
+TEST_F(HotBackupTest, LateMetadataHostStopsTheRecovery) {
+  StartWitnessLast(cluster_.GetMetadataNodes()[0]);
+  ExpectRecoveryToBeRefused();
+}
+
+TEST_F(HotBackupTest, LateGatewayStopsTheRecovery) {
+  StartWitnessLast(GetGateway(0));
+  // The gateway also has the watermarks of the lost write.
+  ExpectRecoveryToBeRefused(/*needs_disk_recovery=*/true);
 }
 
 class RefutedStoreTest : public MirrorScenarioWithServers<2> {};
