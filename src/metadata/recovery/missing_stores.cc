@@ -138,7 +138,9 @@ StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& members) 
 
 // A store forgets its earlier boots when it registers, so `record` proves nothing after that.
 bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
-  if (HasUnrecordedRollback(store, record.trusted_since())) return true;
+  // The incarnation that a recovery assigns is trusted_since + 1.
+  const Epoch recorded_epoch = std::min(record.trusted_since() + 1, record.incarnation());
+  if (HasUnrecordedRollback(store, recorded_epoch)) return true;
   return store.description.boot_id() != record.boot_id() &&
          store.hints.incarnation() <= record.incarnation() &&
          !IsStoreIntact(record, store.description, pb::Boot());

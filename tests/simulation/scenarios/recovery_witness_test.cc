@@ -418,6 +418,25 @@ TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("older data than it acknowledged"));
 }
 
+TEST_F(RecoveryWitnessTest, RollbackThatARecoveryHasAcceptedDoesNotStopTheNextOne) {
+  const StorageNode::Image image = left_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  DestroyMetadata();
+  left_->Kill();
+  left_->RestoreImage(image);
+  left_->Start();
+  ASSERT_THAT(GetMessage(RecoverAndStart()), HasSubstr("older data than it acknowledged"));
+  ASSERT_OK(
+      RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0], {.accepts_data_loss = true}));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  // The backup then has the recovered state.
+  simulation_.RunFor(30s);
+  ASSERT_OK(ReadDisk());
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsAnImageOfAnEarlierCleanStop) {
   ASSERT_OK(TakeOffline(*right_));
   StopCleanly(*left_);
