@@ -22,7 +22,7 @@ the disk had had no owner since its last write, so its rolled-back replicas look
 A sole metadata server that is restored on a running machine needs `metadata recover`. A gateway that knows of a lost history delays the proof until it is stopped.
 The registration has one new field, which only the leader reads, so it needs no feature level.
 
-**Tests.** `ColdBackupTest` and `RefutedStoreTest`. `KnownBugRolledBackDeviceDelaysTheProof` shows the wait.
+**Tests.** `ColdBackupTest` and `RefutedStoreTest`. `RolledBackStoreThatHadAForwardedViewIsNoWitness` shows that a host testifies only if its last update is the latest epoch that the store has seen. `KnownBugRolledBackDeviceDelaysTheProof` shows the wait.
 
 **A regression of this fix.** An independent tester (a model) moved the metadata servers to other machines and back, with their latest data.
 Host memory held only a checksum, so newer data also counted as an old image, and the cluster demanded a recovery. A second segment of host memory now holds the

@@ -496,6 +496,25 @@ TEST_P(SoleMemberOfTwoServersTest, HostOfARolledBackStoreRevealsABypassByACopy) 
   EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
 }
 
+TEST_P(SoleMemberOfTwoServersTest, RolledBackStoreThatHadAForwardedViewIsNoWitness) {
+  const StorageNode::Image image = GetStorage(1).SaveImage();
+  cluster_.BlockMetadataLinks(GetStorage(1));
+  network_.BlockTunnels(GetStorage(1).GetName());
+  GetStorage(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(WriteDisk());
+  ASSERT_TRUE(HasReached("storage.forwarded_view"));
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+  GetStorage(1).Kill();
+  GetStorage(1).RestoreImage(image);
+  network_.Heal();
+  ReturnToFirstMachine(first_machine);
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(DescribeProblems(), HasSubstr("a device has returned with older data"));
+}
+
 TEST_P(SoleMemberProofTest, RebootedMemberWaitsForEveryStorageServer) {
   CyclePower({&GetStorage(0)});
   EXPECT_FALSE(ListDisks().ok());
