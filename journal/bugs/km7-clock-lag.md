@@ -12,7 +12,7 @@ When the bounds contradict each other by 100 ms, it voids its leases, and repeat
 **Rejected.** Refusing a read that follows a pause of one lease period at the server. A slow gateway makes no pause, and a suspension of 0.3 s suffices if the other member's grant is older.
 
 **What remains.** The gateway reads a clone's block from the parent without asking the clone's replicas, if it knows that they lack it. That decision precedes any report. The expected failure is `KnownBugSuspendedOwnerOfACloneReadsItsParent`.
-A lag is also missed if the server's clock shares it, or if it precedes the first report of that server.
+A lag is also missed if the server's clock shares it, or if it precedes the first report of that server. A handover [keeps the reports](witness-9a-handover-discards-clock-bounds.md).
 
 **Cost.** Up to 10 small messages a second on a connection with reads.
 

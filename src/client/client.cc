@@ -129,6 +129,7 @@ class ClientNode final : public Client,
     cluster.set_installation_id(last_update_.installation_id);
     cluster.set_term_id(last_update_.term_id);
     SaveContext(context_, saved);
+    clock_monitor_.SaveState(saved);
     for (const std::string& name : exports_.GetHeldNames()) saved.add_held_names(name);
     saved.set_highest_epoch(sessions_.GetHighestEpoch());
     saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
@@ -147,6 +148,7 @@ class ClientNode final : public Client,
     sessions_.RecordEpoch(saved.highest_epoch());
     LimitReadLease(saved.read_lease_ns());
     RestoreContext(saved, context_);
+    clock_monitor_.RestoreState(saved);
     for (const std::string& name : saved.held_names()) exports_.RestoreHold(name);
     for (pb::SavedSession& saved_session : *saved.mutable_sessions()) {
       DiskSession& session =

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/saved_time.h"
+
 namespace petal {
 namespace {
 
@@ -34,6 +36,20 @@ bool ClockMonitor::DetectLag(const std::string& server, const pb::ClockReport& r
       "this machine's clock has fallen {:.1f} s behind that of {}; renewing all read leases",
       ToSeconds(lag), server);
   return true;
+}
+
+void ClockMonitor::SaveState(pb::SavedClient& saved) const {
+  for (const auto& [server, bound] : bounds_) {
+    pb::SavedOffsetBound& saved_bound = *saved.add_offset_bounds();
+    saved_bound.set_server(server);
+    saved_bound.set_max_offset_ns(bound.max_offset.count());
+    saved_bound.set_time(SaveTime(bound.time));
+  }
+}
+
+void ClockMonitor::RestoreState(const pb::SavedClient& saved) {
+  for (const pb::SavedOffsetBound& bound : saved.offset_bounds())
+    bounds_[bound.server()] = {Duration(bound.max_offset_ns()), RestoreTime(bound.time())};
 }
 
 }  // namespace petal

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "client/saved_client.pb.h"
 #include "protocol/messages.pb.h"
 #include "protocol/node.h"
 
@@ -17,6 +18,10 @@ class ClockMonitor {
 
   // Returns whether this clock has fallen behind that of `server` since the last such result.
   bool DetectLag(const std::string& server, const pb::ClockReport& report);
+
+  // A successor process inherits the leases, so it needs the bounds from before their grants.
+  void SaveState(pb::SavedClient& saved) const;
+  void RestoreState(const pb::SavedClient& saved);
 
  private:
   struct OffsetBound {

@@ -32,8 +32,8 @@ void WriteSet::SaveState(pb::SavedSegment& saved) const {
   saved.set_watermark(watermark_);
   saved.set_is_view_accepted(IsViewAccepted());
   if (!members_.empty()) {
-    saved.set_lease_expiry(
-        SaveTime(std::ranges::min_element(members_, {}, &Member::lease_expiry)->lease_expiry));
+    const Time expiry = std::ranges::min_element(members_, {}, &Member::lease_expiry)->lease_expiry;
+    if (expiry > GetVoidLeaseEnd()) saved.set_lease_expiry(SaveTime(expiry));
   }
   EncodeInto(last_acknowledged_, *saved.mutable_last_acknowledged());
 }

@@ -33,6 +33,11 @@ class ClockLagTest : public MirrorScenarioWithServers<3> {
     cluster_.SplitNetwork({&GetGateway(0), left_});
   }
 
+  void HandOver() {
+    GetGateway(0).StartHandover();
+    ASSERT_OK(cluster_.WaitForMark("handover.completed", 1s));
+  }
+
   void OverwriteOnAnotherGateway() {
     ASSERT_OK(ForceTakeover());
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock));
@@ -42,6 +47,21 @@ class ClockLagTest : public MirrorScenarioWithServers<3> {
 TEST_F(ClockLagTest, SuspendedOwnerReadsNothingAfterATakeover) {
   ASSERT_NO_FATAL_FAILURE(IsolateOwner());
   SuspendGateway([&] { OverwriteOnAnotherGateway(); });
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(ClockLagTest, SuccessorOfASuspendedOwnerReadsNothingAfterATakeover) {
+  ASSERT_NO_FATAL_FAILURE(IsolateOwner());
+  SuspendGateway([&] { OverwriteOnAnotherGateway(); });
+  ASSERT_NO_FATAL_FAILURE(HandOver());
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(ClockLagTest, SuccessorInheritsNoVoidLease) {
+  ASSERT_NO_FATAL_FAILURE(IsolateOwner());
+  SuspendGateway([&] { OverwriteOnAnotherGateway(); });
+  ASSERT_EQ(RunRequest(kReadFirstBlock, 200ms).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_NO_FATAL_FAILURE(HandOver());
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
 }
 
