@@ -1,6 +1,7 @@
 // Every server is restored from a cold backup. Any host that has not rebooted is a witness.
 
 #include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -141,6 +142,16 @@ TEST_F(ColdBackupTest, LastUpdateOfAGatewayStopsTheRecovery) {
   RebootAllMachinesExcept(GetGateway(1));
   StartAllNodes();
   ExpectRecoveryToBeRefused();
+}
+
+TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostOfAStoppedMember) {
+  auto& members = cluster_.GetMetadataNodes();
+  RebootAllMachinesExcept(members[2]);
+  for (MetadataNode& node : members) node.Wipe();
+  for (StorageNode* node : {left_, right_}) node->Start();
+  for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Start();
+  const bool is_recovered = RunMetadataRecovery(cluster_, members[0], {}).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovered), "is_recovered");
 }
 
 // The images are of the same term as the changes that they lack.

@@ -1,6 +1,7 @@
 // `metadata recover` serves no old device image that a witness refutes, or that none confirms.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/channel.h"
 #include "simulation/cluster/metadata_recovery.h"
@@ -410,6 +411,27 @@ TEST_F(RecoveryWitnessTest, TermWithoutAChangeToADiskIsNoSignOfOldImages) {
   }
   ASSERT_OK(RecoverAndStart());
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(RecoveryWitnessTest, KnownBugStorageServersThatStoppedFirstCountAsOldImages) {
+  const auto get_witnessed_epoch = [&] {
+    return cluster_.FindLeader()->GetStorage().GetChangeWitness()->GetPosition().stamp().epoch();
+  };
+  // The leader bypasses left_, and right_ stops before it learns of that.
+  const Epoch old_epoch = get_witnessed_epoch();
+  left_->Kill();
+  for (const MetadataNode& node : cluster_.GetMetadataNodes())
+    network_.SetLinkLatency(node.GetName(), right_->GetName(), 5ms);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return get_witnessed_epoch() > old_epoch; }, 10s));
+  right_->Kill();
+  simulation_.RunFor(3s);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    node.Wipe();
+  }
+  for (StorageNode* node : {left_, right_}) node->Start();
+  const Status status = RecoverAndStart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "the host of a metadata server");
 }
 
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
