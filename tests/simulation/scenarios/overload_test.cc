@@ -1,6 +1,7 @@
 // Saturated and slow devices.
 
 #include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -57,6 +58,22 @@ class OverloadTest : public Scenario {
 
   pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status").value().status(); }
 
+  // Removes a server beside 64 reads in flight. Returns the bytes that are read and written for the
+  // segments that are re-mirrored within 30 s, divided by the bytes that the clients read.
+  double MeasureRemirroringShare(int slot_count) {
+    StartReads(slot_count, /*depth=*/8);
+    simulation_.RunFor(3s);
+    GetStorage(1).Kill();
+    simulation_.RunFor(2s);
+    const uint64_t degraded_count = GetClusterStatus().degraded_segment_count();
+    read_bytes_ = 0;
+    cluster_.CallAdmin("remove_server", "name: 'storage-1'", 3s).IgnoreError();
+    simulation_.RunFor(30s);
+    const uint64_t repaired_count = degraded_count - GetClusterStatus().degraded_segment_count();
+    const uint64_t repair_bytes = 2 * repaired_count * (kLoadDiskSize / slot_count);
+    return static_cast<double>(repair_bytes) / static_cast<double>(read_bytes_);
+  }
+
   uint64_t read_bytes_ = 0;
 };
 
@@ -83,7 +100,17 @@ TEST_F(OverloadTest, RepairKeepsItsShareBesideLargeReads) {
   ASSERT_GT(status.degraded_segment_count(), 0);
   // A copied byte is read and written.
   const uint64_t repair_bytes = 2 * (status.repair_bytes_total() - old_repair_bytes);
-  EXPECT_GE(repair_bytes, read_bytes_ / 40);
+  EXPECT_GE(repair_bytes, read_bytes_ / 20);
+}
+
+TEST_F(OverloadTest, RemirroringKeepsItsShareBehindALongQueue) {
+  EXPECT_GE(MeasureRemirroringShare(/*slot_count=*/8), 0.05);
+}
+
+TEST_F(OverloadTest, KnownBugSmallSegmentsGetLessThanTheirShareBehindALongQueue) {
+  const double share = MeasureRemirroringShare(/*slot_count=*/32);
+  EXPECT_GT(share, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.05), "share");
 }
 
 class HardDiskOverloadTest : public OverloadTest {
