@@ -436,13 +436,17 @@ TEST_F(SharedOwnerTest, WriteWaitsIfItsPeerCannotCopyIt) {
   }
   StartRequest(GetGateway(1), kReadBlock);
   // Relays and tunnels need new connections.
-  network_.RefuseConnections(servers[0]->GetName());
+  for (const SimulatedNode* node : cluster_.ListNodes())
+    network_.RefuseConnections(servers[0]->GetName(), node->GetName());
   simulation_.RunFor(10s);
   for (const SimulatedNode* node : cluster_.ListNodes()) {
     network_.UnblockLink("gateway-0", node->GetName());
     network_.UnblockLink(node->GetName(), "gateway-0");
   }
   EXPECT_EQ(WaitForResult(result), StatusCode::kDeadlineExceeded);
+  network_.Heal();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_F(SharedOwnerTest, OnlyTheLostPartsOfAWriteAreRepeated) {
