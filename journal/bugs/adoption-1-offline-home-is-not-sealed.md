@@ -6,8 +6,8 @@
 
 **Cause.** The spare answered the seal, so the offline home was not sealed. The spare ran 0.6.0 and refused to copy the tail, and below feature level 4 no member can replace it.
 
-**Fix.** After an attempt has ended without a second copy of the tail, the next ones seal every replica. The home then needs only an ordinary replay, which 0.6.0 supports.
+**Fix.** After an attempt has ended without a second copy of the tail, the next ones seal every replica. Beside a member before 0.7.0, the first one already seals the offline replicas. The home then needs only an ordinary replay, which 0.6.0 supports.
 
-**Cost.** Such a takeover needs a second attempt, which also waits for slow offline replicas. While the home is down, the wait of W61 remains.
+**Cost.** Such a takeover waits for slow offline replicas, and may need a second attempt.
 
 **Test.** `AdoptedWriteTest.OfflineReplicaReplaysItIfNoMemberCanCopyIt`.

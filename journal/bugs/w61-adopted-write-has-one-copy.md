@@ -30,7 +30,7 @@ The rule does not depend on whether the next generation has an owner. `spec/adop
 **Cost.** A takeover beside an absent replica copies the last writes first. Steps 2 and 3 add a commit and a seal, and restart the wait of 3 s for the old owner's lease.
 A takeover after a release, or beside two replicas, has no such tail.
 
-The segment waits, with its reads, while a second server runs but none can copy the tail: it has no route to the survivor, is full, or runs a release before 0.7.0.
+The segment waits, with its reads, while a second server runs but none can copy the tail: it has no route to the survivor, or is full. A server before 0.7.0 [does not count](witness-10-takeover-waits-for-old-servers.md).
 That breaks P4 to keep P7. The wait ends with the copy, when the other servers stop, or with `disk recover`. A leader before 0.7.0 keeps the defect.
 
 **Tests.** `AdoptedWriteTest` at feature levels 2 to 4, `AdoptionWithTwoServersTest` and `AdoptionAfterMergeTest`. The wait is the expected failure

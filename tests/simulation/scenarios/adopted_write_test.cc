@@ -23,6 +23,16 @@ class AdoptionScenario : public MirrorScenario {
                         .storage = {.repair_batch_records = 1}},
                        slot_count) {}
 
+  // The other nodes keep the feature level low.
+  void UpgradeStorageServers() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      if (node.GetMaxFeatureLevel() == kMaxFeatureLevel) continue;
+      node.Kill();
+      node.SetMaxFeatureLevel(kMaxFeatureLevel);
+      node.Start();
+    }
+  }
+
   // The write reaches only `left_`, and then the owner fails.
   void WriteToSurvivor() {
     const pb::SegmentInfo segment = DescribeSegment();
@@ -105,7 +115,9 @@ class AdoptedWriteTest : public AdoptionScenario,
  protected:
   AdoptedWriteTest()
       : AdoptionScenario(std::get<0>(GetParam()) + 2, std::get<0>(GetParam()),
-                         std::get<1>(GetParam()), /*slot_count=*/4) {}
+                         std::get<1>(GetParam()), /*slot_count=*/4) {
+    UpgradeStorageServers();
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Copies, AdoptedWriteTest,
@@ -212,11 +224,26 @@ TEST_P(AdoptedWriteTest, OfflineReplicaReplaysItIfNoMemberCanCopyIt) {
   DamageSurvivorAndReadBlock();
 }
 
+// Every storage server runs 0.6.0.
+class AdoptionDuringUpgradeTest : public AdoptionScenario {
+ protected:
+  AdoptionDuringUpgradeTest() : AdoptionScenario(3, 2, kFeatureLevelV06, /*slot_count=*/2) {}
+};
+
+TEST_F(AdoptionDuringUpgradeTest, TakeoverDoesNotWaitForTheirCopy) {
+  ASSERT_NO_FATAL_FAILURE(StartTakeover());
+  // Unlike those of 0.6.0, simulated servers accept the copy.
+  BlockServersAndRelaysFromSurvivor();
+  ASSERT_OK(ReadAfterTakeover());
+}
+
 // The parameter is the feature level.
 class AdoptionWithTwoServersTest : public AdoptionScenario,
                                    public testing::WithParamInterface<FeatureLevel> {
  protected:
-  AdoptionWithTwoServersTest() : AdoptionScenario(2, 2, GetParam(), /*slot_count=*/2) {}
+  AdoptionWithTwoServersTest() : AdoptionScenario(2, 2, GetParam(), /*slot_count=*/2) {
+    UpgradeStorageServers();
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Levels, AdoptionWithTwoServersTest,

@@ -216,9 +216,14 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasSourceReplica(evidence, *requirement)) {
+      const auto supports_tail_copy = [&](const ReplicaReport& report) {
+        return SupportsTailCopy(report.store);
+      };
       const auto members = tail_members_.find(attempt.id);
       const bool has_waited = members != tail_members_.end() && members->second.has_waited;
-      const bool needs_tail_copy = (has_waited || evidence.reports.size() < 2) &&
+      // A member before 0.7.0 refuses the copy, but an offline replica may replay the tail.
+      const bool needs_tail_copy = (has_waited || evidence.reports.size() < 2 ||
+                                    !std::ranges::all_of(evidence.reports, supports_tail_copy)) &&
                                    FindSoleTailServer(facts, evidence, *requirement);
       std::erase_if(others, [&](StoreId store) {
         if (has_waited && needs_tail_copy) return false;
@@ -269,12 +274,20 @@ std::optional<SegmentConfig> Sealer::AddTailMember(const SealAttempt& attempt,
   return config;
 }
 
+bool Sealer::SupportsTailCopy(StoreId store) const {
+  const ServerSession* session = parts_.servers.FindSession(store);
+  return context_.state.feature_level >= kFeatureLevelV07 ||
+         (session != nullptr && session->channel->GetPeer().feature_level() >= kFeatureLevelV07);
+}
+
 bool Sealer::ReachesOtherServer(const SegmentFacts& facts, ServerId server) const {
   const auto is_up = [&](const auto& entry) {
-    return entry.second.record.server() != server && parts_.monitor.IsUp(entry.first);
+    return entry.second.record.server() != server && parts_.monitor.IsUp(entry.first) &&
+           SupportsTailCopy(entry.first);
   };
   const auto is_relayed = [&](const auto& entry) {
-    return entry.second.server != server && entry.second.is_relayed;
+    return entry.second.server != server && entry.second.is_relayed &&
+           SupportsTailCopy(entry.first);
   };
   return std::ranges::any_of(context_.state.stores, is_up) ||
          std::ranges::any_of(facts.stores, is_relayed);

@@ -41,7 +41,10 @@ class Sealer {
   std::optional<SegmentConfig> AddTailMember(const SealAttempt& attempt,
                                              const std::optional<Requirement>& requirement);
   Task<bool> CommitConfig(const SealAttempt& attempt, SegmentConfig config);
-  // Returns whether the leader reaches a store that is not on `server`, also through the owner.
+  // Returns whether the server of `store` is known to run 0.7.0 or later.
+  bool SupportsTailCopy(StoreId store) const;
+  // Returns whether the leader reaches such a store that is not on `server`, also through the
+  // owner.
   bool ReachesOtherServer(const SegmentFacts& facts, ServerId server) const;
   std::optional<SegmentConfig> BuildConfig(const SealAttempt& attempt,
                                            const std::optional<Requirement>& requirement) const;
