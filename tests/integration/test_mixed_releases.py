@@ -112,6 +112,17 @@ def test_older_command_that_needs_a_gateway_is_refused_with_the_reason(cluster, 
         assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
 
 
+def test_refused_rollback_of_0_6_0_leaves_the_disk_attachable(cluster):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    cluster.run("disk", "create", "vm", "--size", DISK_SIZE)
+    cluster.run("snapshot", "create", "vm@old")
+    result = run_process(get_release_binary("0.6.0"), "--config", cluster.config_path,
+                         "--timeout", 60, "snapshot", "rollback", "vm@old")
+    assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
+    cluster.attach_disk("vm")
+
+
 def test_import_and_export_of_0_5_0_are_refused_with_the_reason(cluster, tmp_path):
     wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
                "the feature level rises")

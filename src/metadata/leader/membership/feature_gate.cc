@@ -42,7 +42,8 @@ Status FeatureGate::CheckAdminRequest(const pb::Hello& peer,
                               !context_.state.gateways.contains(detached_gateway));
   // An attach without a name is TemporaryGateway::CheckMayAttach.
   const bool needs_gateway =
-      names_gateway || (request.has_attach_disk() && request.attach_disk().name().empty()) ||
+      names_gateway || request.has_begin_restore() ||
+      (request.has_attach_disk() && request.attach_disk().name().empty()) ||
       request.flatten_disk().action() == pb::AdminRequest::FlattenDisk::ASSIGN_GATEWAY;
   return needs_gateway ? CheckLevel("this `petal` command", peer.feature_level())
                        : absl::OkStatus();
