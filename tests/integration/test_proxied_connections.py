@@ -6,11 +6,13 @@ A raw connection that stays open stands for a proxy whose client has closed.
 import contextlib
 import signal
 import subprocess
+import time
 
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import TIMEOUT_SECONDS, get_release_binary, run_checked
-from nbd_io import BLOCK_SIZE, connect_nbd
+from nbd_io import BLOCK_SIZE, connect_nbd, send_read
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
 from test_gateway_handover import select_transport
@@ -112,6 +114,27 @@ def test_qemu_without_reconnection_writes_after_other_clients(new_cluster, uri):
         finally:
             qemu.kill()
             qemu.wait(TIMEOUT_SECONDS)
+
+
+@mark_known_bug("a repeated write precedes other requests only for a fixed time")
+@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_slow_repetition_of_a_write_passes_a_reader(new_cluster, uri, is_shared):
+    reader_uri = uri
+    if is_shared:
+        reader_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    request = encode_request(WRITE, 0, NEW_BLOCK)
+    reply = b""
+    with connect_nbd(reader_uri) as reader:
+        # The first write is refused, and the second repeats it.
+        for _ in range(2):
+            with connect_raw(uri) as writer, contextlib.suppress(ConnectionError):
+                writer.sendall(request[:-1])
+                time.sleep(1)
+                assert send_read(reader, 0, BLOCK_SIZE).wait_for_reply()
+                writer.sendall(request[-1:])
+                reply = receive_bytes(writer, len(SUCCESS_REPLY))
+    check_promise(reply == SUCCESS_REPLY, "the repetition is refused too")
 
 
 def test_connections_of_the_previous_release_keep_their_multi_conn_flag(new_cluster):
