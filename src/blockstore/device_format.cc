@@ -58,9 +58,8 @@ std::optional<Superblock> DecodeSuperblock(ByteSpan block) {
 }
 
 void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
-                  MutableByteSpan block, CommitMode mode) {
+                  MutableByteSpan block) {
   FillBlock(GetStructBytes(commit), log_tail, block);
-  block.back() = static_cast<uint8_t>(mode);
   StoreChecksum(superblock.GetChecksumSeed(), block);
 }
 

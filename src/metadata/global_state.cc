@@ -8,6 +8,7 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxTermCount = 4096;
+constexpr size_t kMaxKeyCount = 4096;
 constexpr size_t kMaxEventCount = 1000;
 
 template <typename Map, typename Key>
@@ -99,8 +100,7 @@ bool GlobalState::IsSettled(SegmentId id) const {
   const auto& replicas = segment.config.replicas;
   const Homes homes = GetHomes(id);
   return segment.proposal == 0 && segment.config.generation == disk.record.generation() &&
-         segment.config.copy_count == disk.GetCopyCount() &&
-         replicas.size() == disk.GetCopyCount() &&
+         segment.config.copy_count == disk.GetCopyCount() && replicas.size() == homes.size() &&
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
            return entry.IsCurrent() && std::ranges::count(homes, entry.store) != 0 &&
                   entry.incarnation == store_boots.at(entry.store).incarnation;
@@ -235,16 +235,9 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   const pb::StoreRecord& record = stores.at(id).record;
   earlier_repair_bytes += record.repair_bytes();
   former_stores[record.uuid()] = may_return;
-  std::vector<pb::AbsentReplica> former_entries;
   for (const SegmentId segment : absent_replicas.ListSegments(id)) {
-    // Without them, it would delete writes that their segments lack when it returns.
-    if (may_return && feature_level >= kFeatureLevelV07)
-      former_entries.push_back(*absent_replicas.FindEntry(id, segment));
     absent_replicas.RemoveEntry(id, segment);
   }
-  absent_replicas.SetFormerEntries(record.uuid(), std::move(former_entries));
-  absent_replicas.RemoveFormerEntries(
-      [this](SegmentId segment) { return FindSegment(segment) == nullptr; });
   store_ids.erase(record.uuid());
   store_boots.erase(id);
   server_stores.at(record.server()).erase(id);
@@ -379,10 +372,9 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   if (observer != nullptr) observer->OnSegmentActivated(id, config);
 }
 
-void GlobalState::RememberRequest(pb::RequestRecord record) {
-  idempotency_keys.push_back(record.idempotency_key());
-  if (idempotency_keys.size() > kMaxRequestCount) idempotency_keys.pop_front();
-  if (feature_level >= kFeatureLevelV07) AppendRequestRecord(request_records, std::move(record));
+void GlobalState::RememberKey(uint64_t idempotency_key) {
+  idempotency_keys.push_back(idempotency_key);
+  if (idempotency_keys.size() > kMaxKeyCount) idempotency_keys.pop_front();
 }
 
 bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {

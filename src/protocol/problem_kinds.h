@@ -33,7 +33,6 @@ enum class ProblemKind {
   kBlocksUnavailable,
   kCopiesDiffer,
   kWritesMissing,
-  kRestoreUnfinished,
   kGatewayDown,
   kAttachmentOutdated,
   kDiskOutOfSpace,

@@ -104,10 +104,8 @@ void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
 
 // Closing a device waits for its operations, so a hung one would block the thread.
 Task<> DeviceChanger::CloseWhenIdle(LocalStore& store) {
-  ClosableDevice& device = *store.GetDevice().closable_layer;
-  while (store.GetMonitor().HasPendingOperation() || device.HasPendingOperation())
-    co_await Sleep(loop_, kIdlePollInterval);
-  device.Close();
+  while (store.GetMonitor().HasPendingOperation()) co_await Sleep(loop_, kIdlePollInterval);
+  store.GetDevice().closable_layer->Close();
   spdlog::info("device {} is closed", store.GetDevice().label);
 }
 

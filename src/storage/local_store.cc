@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -21,10 +20,7 @@ LocalStore::LocalStore(StorageContext& context, StorageDevice device)
           context, device_, load_, properties_, statistics_,
           [this] { return CountOnlyCopies() != 0; }, [this] { scheduler_.FlushQueues(); }),
       scheduler_(context.node.loop, load_, *this),
-      repair_budget_(context.node.loop, load_) {
-  GetBlocks().SetDamageHandler(
-      std::bind_front(&IntegrityReporter::RecordDamagedBlock, &integrity_reporter_));
-}
+      repair_budget_(context.node.loop, load_) {}
 
 LocalStore::~LocalStore() = default;
 
@@ -277,10 +273,8 @@ bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
                                      ? 0
                                      : quota_.GetGrantedBytes(context_.node.loop.GetEventTime());
   const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
-  const double fill = GetUsedFraction();
-  // Most of a grant stays unused, so it only has to fit, and may take the space above the limit.
-  return fill > (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill) ||
-         fill + static_cast<double>(granted_bytes) / capacity_bytes > kMaxTombstoneFill;
+  return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
+         (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill);
 }
 
 Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {

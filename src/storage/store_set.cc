@@ -72,9 +72,10 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     store->GetBlocks().EnableIndexCompaction();
     if (update.feature_level() >= kFeatureLevelV06) store->LimitIndexMemory();
     store->GetBlocks().EnableDefragmentation();
-    if (update.feature_level() >= kFeatureLevelV06) store->AllowIntentLog();
-    store->GetBlocks().EnableReplacedBlocks();
-    if (update.feature_level() >= kFeatureLevelV07) store->GetBlocks().EnableCommitPairs();
+    if (update.feature_level() >= kFeatureLevelV06) {
+      store->AllowIntentLog();
+      store->GetBlocks().EnableReplacedBlocks();
+    }
     const auto is_stored = [&](const pb::DiskLayers& disk) {
       return HoldsDisk(*store, disk.disk());
     };

@@ -18,9 +18,7 @@ IndexCollector::IndexCollector(EventLoop& loop, const StoreState& state, IndexPa
       slice_size_(slice_size),
       slice_interval_(slice_interval),
       collect_(std::move(collect)),
-      timer_(loop) {}
-
-void IndexCollector::ResumeCollections() {
+      timer_(loop) {
   for (const auto& [segment, replica] : state_.GetReplicas()) {
     if (replica->layers.head > 0) StartCollection(segment);
   }

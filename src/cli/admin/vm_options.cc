@@ -15,8 +15,7 @@
 namespace petal {
 namespace {
 
-// For an outage of 600 s, the gateway's start, and QEMU's 16 s between two attempts.
-constexpr int kReconnectDelaySeconds = 630;
+constexpr int kReconnectDelaySeconds = 600;
 // The shortest that QEMU 7.2 accepts.
 constexpr int kVhostUserReconnectSeconds = 1;
 constexpr int kOpenTimeoutSeconds = 60;

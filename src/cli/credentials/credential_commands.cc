@@ -7,7 +7,6 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/credentials/authority.h"
-#include "cli/usage_error.h"
 #include "metadata/commands/commands.h"
 #include "protocol/authorization.h"
 #include "runtime/tls/tls_context.h"
@@ -79,7 +78,7 @@ StatusOr<std::vector<Identity>> SelectCredentials(const Authority& authority,
   }
   for (const Identity& identity : identities) {
     if (identity.role == identities[0].role) continue;
-    return MakeUsageError(
+    return absl::InvalidArgumentError(
         fmt::format("{} names both {} and {} credentials; add --role, or give a serial", selector,
                     identities[0].role, identity.role));
   }
@@ -109,14 +108,8 @@ Status RevokeCredentials(const GlobalOptions& global, const std::string& selecto
     text += fmt::format("Revoked the {} credential {} with serial {}.\n", identity.role,
                         identity.name, FormatSerial(identity.serial));
   }
-  // At a repetition, `selector` can also name a newer credential.
-  AssignIdempotencyKey(global, request, fmt::format("revoke {:?} {:?} {}", selector, role, force));
-  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
-  if (*global.is_repetition) {
-    PrintRepetition(global);
-  } else {
-    PrintResult(global.json, document, text);
-  }
+  PETAL_RETURN_IF_ERROR(CallAdminBlocking(cluster, request, global.timeout).status());
+  PrintResult(global.json, document, text);
   return absl::OkStatus();
 }
 

@@ -12,8 +12,7 @@ constexpr Duration kNewSuspicionAge = 1min;
 }  // namespace
 
 void SuspectReporter::Report(Suspicion suspicion) {
-  if (!leader_.GetChannel()) return leader_.ReportUnreachedLeader();
-  if (waiting_.size() == kMaxReportsPerMessage) return;
+  if (waiting_.size() == kMaxReportsPerMessage || !leader_.GetChannel()) return;
   const Time now = node_.loop.GetTime();
   const auto [entry, is_first] = repetitions_.try_emplace(suspicion);
   Repetition& last = entry->second;

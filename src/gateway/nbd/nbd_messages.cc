@@ -106,9 +106,8 @@ void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uin
   stream.Write(GetStructBytes(BigEndian(offset)));
 }
 
-uint32_t WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request,
-                               uint32_t context_id, std::span<const DiskExtent> extents,
-                               bool is_final) {
+void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, uint32_t context_id,
+                           std::span<const DiskExtent> extents, bool is_final) {
   const size_t max_count = request.HasFlag(kCommandFlagRequestOne) ? 1 : kMaxBlockDescriptorCount;
   std::vector<BlockDescriptor> descriptors;
   uint32_t remaining = request.length;
@@ -129,7 +128,6 @@ uint32_t WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request
                    sizeof(context_id) + descriptors.size() * sizeof(BlockDescriptor), is_final);
   stream.Write(GetStructBytes(BigEndian(context_id)));
   for (const BlockDescriptor& descriptor : descriptors) stream.Write(GetStructBytes(descriptor));
-  return request.length - remaining;
 }
 
 }  // namespace petal::nbd

@@ -93,10 +93,8 @@ Requester::State Connection::CheckOpenSince(Time /*time*/) {
 
 void Connection::CloseOnError(const Status& status) {
   if (status.ok()) return;
-  // `status` may belong to the socket.
-  const Status error = status;  // NOLINT(performance-unnecessary-copy-initialization)
+  if (!absl::IsAborted(status)) on_error_(status);
   Close();
-  on_error_(error);
 }
 
 Status Connection::HandleMessage(Message& message) {

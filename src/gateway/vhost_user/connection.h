@@ -22,8 +22,7 @@ namespace petal::vhost_user {
 // It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
 class Connection final : private BlockDevice::Delegate, private Requester {
  public:
-  // Runs after the back end has closed the connection because of an error, which is Aborted if the
-  // front end has closed it.
+  // Runs before the back end closes the connection because of an error.
   using ErrorCallback = std::function<void(const Status&)>;
 
   Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,

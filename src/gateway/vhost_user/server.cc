@@ -23,16 +23,12 @@ void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& d
   if (const Status status = CheckConnectionLimits(name); !status.ok()) {
     return RecordRefusal(name, status);
   }
-  const Connection& connection = CreateConnection(std::move(socket), disk);
-  if (on_client_) on_client_(name, DescribeClient(connection.GetSocket()), /*is_connected=*/true);
+  CreateConnection(std::move(socket), disk);
 }
 
 Connection& Server::CreateConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
   const std::string& name = disk->GetName();
-  const auto on_error = [this, name, client = DescribeClient(socket)](const Status& status) {
-    if (!absl::IsAborted(status)) return RecordRefusal(name, status);
-    if (on_client_) on_client_(name, client, /*is_connected=*/false);
-  };
+  const auto on_error = [this, name](const Status& status) { RecordRefusal(name, status); };
   auto connection =
       std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_, on_error);
   return *connections_.emplace(name, std::move(connection))->second;

@@ -174,8 +174,9 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
   }
   pb::DiskRecord record = disk->record;
   record.set_size_bytes(request.size_bytes());
-  // A leader of 0.5.0 commits the field, and resizes the disk without it.
-  if (request.reconnect() && state.feature_level >= kFeatureLevelV06) {
+  if (request.reconnect()) {
+    PETAL_RETURN_IF_ERROR(
+        RequireFeatureLevel(state, kFeatureLevelV06, "`disk resize --reconnect`"));
     for (pb::AttachmentRecord& entry : *record.mutable_attachment_records())
       entry.mutable_attachment()->set_reconnect_size_bytes(request.size_bytes());
   }

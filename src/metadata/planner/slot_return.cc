@@ -31,10 +31,7 @@ void ReturnPosition(ClusterModel& model, Position position, const FormerHomes& f
   if (ring.servers[position.slot] != server) {
     const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
     const auto other_targets = ChooseStores(model, server, other_slots, kRequired);
-    if (server == neighbors.left || server == neighbors.right || !other_targets ||
-        WouldLoseHomes(model, position, ListSlots(model, position), server)) {
-      return;
-    }
+    if (server == neighbors.left || server == neighbors.right || !other_targets) return;
     model.SetServer(position, server);
     model.MoveSlots(other_slots, *other_targets);
   }

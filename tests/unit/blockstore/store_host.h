@@ -20,7 +20,6 @@ class StoreHost {
   ~StoreHost() { Close(); }
 
   Simulation& GetSimulation() { return simulation_; }
-  EventLoop& GetLoop() { return process_; }
   SimulatedDrive& GetDrive() { return drive_; }
   BlockStoreOptions& GetOptions() { return options_; }
   BlockStore& GetStore() { return *store_; }

@@ -131,8 +131,7 @@ TEST_F(SqliteStorageTest, DetectsACommitThatADamagedWalFrameRemoves) {
     raise(SIGKILL);
   };
   EXPECT_EXIT(commit_and_kill(), testing::KilledBySignal(SIGKILL), "");
-  // The last frame, of 4120 bytes, only pads the commit.
-  std::fstream(directory_ + "/paxos-log.db-wal").seekp(-4120 - 2000, std::ios::end) << "damage";
+  std::fstream(directory_ + "/paxos-log.db-wal").seekp(-2000, std::ios::end) << "damage";
   for (int attempt = 0; attempt < 2; ++attempt) {
     EXPECT_EQ(OpenAndLoad().status().code(), StatusCode::kDataLoss);
   }

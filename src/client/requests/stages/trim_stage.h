@@ -14,7 +14,6 @@ class TrimStage : Stage {
 
  private:
   bool NeedsHoleQuery(const Request& request) const;
-  bool HasSecondCopyOfHoles(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
   void FindWhiteouts(Request& request);

@@ -5,9 +5,8 @@
 
 namespace petal {
 
-// Removes what a killed diff, export, import or rollback has left: the attachments of its temporary
-// gateway, and its temporary snapshot or disk, which has that gateway's name. An unfinished restore
-// keeps its undo snapshot, and stays unfinished.
+// Removes what a killed diff, export or import has left: the attachments of its temporary gateway,
+// and its temporary snapshot or disk, which has that gateway's name. It leaves unfinished restores.
 Task<Status> RemoveAbandonedCopies(LeaderContext& context, GatewaySessions& gateways,
                                    AdminService& admin);
 
