@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(petal VERSION 0.6.0 LANGUAGES CXX)
+project(petal VERSION 0.7.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -60,7 +60,8 @@ petal_add_module(gateway petal_client)
 petal_add_module(loadgen petal_gateway nlohmann_json::nlohmann_json)
 petal_add_module(daemon petal_gateway petal_storage petal_metadata tomlplusplus::tomlplusplus
                  PkgConfig::libevent PkgConfig::prometheus PkgConfig::systemd)
-petal_add_module(cli petal_daemon petal_loadgen CLI11::CLI11 PkgConfig::libmagic)
+petal_add_module(cli petal_daemon petal_loadgen CLI11::CLI11 PkgConfig::libmagic PkgConfig::zlib
+                 PkgConfig::zstd)
 target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
 # It replaces malloc, as the sanitizers do; see journal/leader-scalability.md.
 add_library(petal_allocator INTERFACE)

@@ -35,6 +35,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [Requests that wait for one block](hot-blocks.md)
 - [Applying partial blocks on the servers](partial-blocks.md)
 - [Fair queueing between disks](fair-queueing.md)
+- [A clone's records on every path](clone-records.md)
 
 ## Metadata, old images and recovery
 

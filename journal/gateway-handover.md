@@ -47,8 +47,11 @@ The goal has yet to be confirmed on an idle machine.
 | review | Without the leader's last report of reachable servers, the last server's writes would wait while no leader answers. |
 | systemd 252 | After a reload, `systemctl stop` ended with the result `signal`. The new process was still a child of the reload command when it became the main process. It now forks twice. |
 
-## Open
+## An overtaken read
 
 A clone's read that waits for its parent can be overtaken by a write, and then returns the parent's data. After a handover it
 starts again and returns that write's data. The two are concurrent, and `Disk` permits that order. The simulator's checker does not,
 so it rejected one of 400 seeds with `PETAL_TEST_HANDOVERS`.
+
+That is no wrong answer. P2 asks for the latest acknowledged write, which this is, and NBD orders no requests that are in flight together. The same holds for seed 8301300 at `2dae4c4d`,
+which runs another schedule today. The checker stays as strict as it is.

@@ -85,5 +85,5 @@ In open loops on a shared machine, three runs each, the six servers of 0.5.0 and
 ## Tests
 
 `spec/intent_log.pml` came first; each of its nine removed rules violates a property. `IntentLogTest` tries all 1,296 combinations of six states of a frame's four blocks.
-Tests catch nine of ten planted bugs. The tenth reuses a block that a frame has freed as soon as its write-back is durable. That does harm only if the frame
-is still not durable then, and the write-back is damaged before its confirmation; no test arranges that.
+Tests catch ten planted bugs. One reuses a block that a frame has freed as soon as its write-back is durable. That does harm only if the frame
+is still not durable then, and the write-back is damaged before its confirmation; `OvertakenFrameTest` arranges that.

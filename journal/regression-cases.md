@@ -27,4 +27,4 @@ On `88bdc675`, 80 passed: H8 and W17 ended early too. None showed lost or wrong 
 | case | result |
 |---|---|
 | E6, without `--saved` | The [known defect](bugs/e6-resize-notification.md) with QEMU 7.2. |
-| H23, slow server link | It passed on both commits. Earlier, it failed 2 of 6 runs on a heavily loaded machine; 0.5.0 failed none of 4. In both failures, the link's queue got the bypassed server declared down. That ends its bypass for slowness, as in 0.5.0, so it returned without the bandwidth test. Keeping the bypass would delay every return from a pause by 0.5 s. It is open: `KnownBugSlowServerReturnsAfterItWasDeclaredDown`. |
+| H23, slow server link | It passed on both commits. Earlier, it failed 2 of 6 runs on a heavily loaded machine; 0.5.0 failed none of 4. In both failures, the link's queue got the bypassed server declared down. That ended its bypass for slowness, as in 0.5.0, so it returned without the bandwidth test. That is [fixed](bugs/kh29-congested-server-returns-untested.md). |

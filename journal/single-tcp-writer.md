@@ -17,5 +17,4 @@ Several writers need `nbd_multi_conn`. It is a setting of the gateway and not of
 A proxy belongs to the gateway's network. And an attachment's option would need feature level 3, so clients with
 several connections would have failed between their gateway's upgrade and the end of the cluster's.
 
-What stays undetectable: behind a proxy, an abandoned write can follow a later *read*, and a write through another
-gateway of a `--shared` disk, where the first gateway cannot tell a client that left from a migration's source.
+This rule missed unix sockets, later reads and other gateways. [W63](bugs/w63-proxy-delivers-abandoned-write.md) covers them.

@@ -236,7 +236,8 @@ inline defer_merge(s) {
 }
 
 #define CAN_SYNC(s, source) \
-  (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && IS_SYNC_PLANNED(s, source) && \
+  (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && \
+   (IS_SYNC_PLANNED(s, source) || IS_TAIL_SYNC_PLANNED(s, source)) && \
    replicas[s].is_sealed && PROGRESS(s).has_gap && CAN_SYNC_FROM(PROGRESS(source), PROGRESS(s)))
 #define SYNC_POSITION(source) \
   (WITHOUT_sync_from_gap_base -> PROGRESS(source).last : GAP_BASE(PROGRESS(source)))
@@ -388,7 +389,8 @@ inline copy_merged_block() {
 /* A takeover waits for the lease of one witness, which may be any of them. */
 #define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION && !is_owner_sealed)
 #define CAN_ACTIVATE(s) \
-  (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
+  (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && !MUST_COPY_TAIL && \
+   (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
 
 inline finish_change(witness) {
   if
@@ -397,11 +399,48 @@ inline finish_change(witness) {
   :: else
   fi;
   build_sealed_config();
+  check_adopted_writes();
   if
   :: IS_CLAIM_VALID(0) && IS_CLAIM_VALID(1) && IS_CLAIM_VALID(2) -> activate_config()
   :: else -> free_configs()
   fi;
   end_attempt()
+}
+
+inline copy_tail(s, source) {
+  d_step { !IS_CATCHING_UP && CAN_COPY_TAIL(s, source) -> start_tail_copy(s, source) }
+}
+
+/* The takeover then needs another seal. */
+inline activate_tail_config() {
+  activate_config();
+  ownerless_epoch = (ownerless_epoch == 0 -> epoch : ownerless_epoch);
+  has_proposal = true;
+  end_attempt()
+}
+
+/* Sealer::AddTailMember, below feature level 4. */
+inline list_tail_replica(s, source) {
+  d_step {
+    TAIL_COPIES == BY_LISTING && !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && epoch < CHANGES &&
+    ENTRY(epoch, s).state == ABSENT && HAS_BIT(reachable_stores, s) ->
+    build_listing_config(s);
+    activate_tail_config()
+  }
+}
+
+/* Sealer::AddTailMember. */
+inline add_tail_member(source) {
+  d_step {
+    TAIL_COPIES == BY_JOINING && !IS_CATCHING_UP && HAS_SOLE_TAIL(source) && epoch < CHANGES &&
+    (!HAS_MERGING_REPLICA(epoch) || IS_MERGING(epoch, source)) ->
+    build_tail_config(source);
+    if
+    :: HAS_NEW_MEMBER(0) || HAS_NEW_MEMBER(1) || HAS_NEW_MEMBER(2) || HAS_NEW_MEMBER(3) ->
+      activate_tail_config()
+    :: else -> free_configs()
+    fi
+  }
 }
 
 inline continue_change(s) {

@@ -44,7 +44,9 @@ inline update_leases(new_view) {
   skip
 }
 
-#define IS_NEW_VIEW(g, new_view) (new_view > OWNER(g).view && configs[new_view].generation == g)
+#define IS_NEW_VIEW(g, new_view) \
+  (new_view > OWNER(g).view && configs[new_view].generation == g && \
+   (g == 2 || ownerless_epoch == 0 || new_view < ownerless_epoch))
 
 inline set_view(g, new_view) {
   printf("owner %d applies view %d\n", g, new_view);

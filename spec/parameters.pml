@@ -5,6 +5,8 @@
 #define MAX_CHANGES 5
 #define DETECTED 1
 #define UNDETECTED 2
+#define BY_JOINING 1
+#define BY_LISTING 2
 
 #define FOR_PARAMETERS(apply) \
   apply(BLOCKS)          /* 1 or 2. */ \
@@ -25,6 +27,7 @@
   apply(READMISSIONS)    /* With 1, restarted replicas may report one at a time, in a batch. */ \
   apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
   apply(SEALED_VERSIONS) /* With 1, a sealed change records its version for new members. */ \
+  apply(TAIL_COPIES)     /* A takeover first copies a sole tail, BY_JOINING or BY_LISTING. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
   apply(THREE_COPIES)    /* With 1, the segment starts with three copies. */ \
@@ -75,6 +78,7 @@
   apply(WITHOUT_complete_source) \
   apply(WITHOUT_any_witness) \
   apply(WITHOUT_tail_replay) \
+  apply(WITHOUT_tail_copy) \
   apply(WITHOUT_complete_before_drop) \
   apply(WITHOUT_substitute) \
   apply(WITHOUT_sync_from_gap_base) \

@@ -11,6 +11,7 @@
 #include "owner.pml"
 #include "three_copies.pml"
 #include "seal_rules.pml"
+#include "adoption.pml"
 #include "leader.pml"
 #include "readmission.pml"
 #include "shortcuts.pml"
@@ -62,6 +63,9 @@ proctype run_leader() provided (!is_pruned) {
   :: start_change(MASK(7))
   :: continue_change(0) :: continue_change(1) :: continue_change(2)
   :: d_step { reports[3].replay_target != 0 -> replay_tail(3); prune_if_stuck() }
+  :: copy_tail(2, 0) :: copy_tail(2, 1) :: copy_tail(1, 0) :: copy_tail(0, 1) :: copy_tail(3, 0)
+  :: copy_tail(3, 1)
+  :: add_tail_member(0) :: add_tail_member(1) :: list_tail_replica(2, 0)
   :: start_merge_from_both_spares(1)
   :: start_merge_by_log(1, 2)
   :: d_step { CAN_COPY_MERGED_BLOCK -> copy_merged_block(); prune_if_stuck() }

@@ -106,6 +106,7 @@ Config configs[NEXT + 1];
 byte epoch = 1;
 byte disk_generation = 1;
 bool has_proposal;
+byte ownerless_epoch; /* The first generation's views from this one on name no owner; 0 for none. */
 byte trusted_since[MAX_STORES];
 byte damage_reports; /* A mask of stores. */
 

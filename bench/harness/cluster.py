@@ -71,6 +71,12 @@ class LocalCluster:
             path.write_text(f'index_memory = "{size}"\n' + path.read_text())
         self.run_cluster_command("up")
 
+    def enable_multi_conn(self, gateway: str) -> None:
+        """Restarts `gateway`, so that a connection may write the bytes that another one reads."""
+        path = self.directory / gateway / "node.toml"
+        path.write_text(f"nbd_multi_conn = true\n{path.read_text()}")
+        self.start_node(gateway)
+
     def get_cpu_seconds(self, role: str) -> float:
         """Returns the CPU time of all nodes of `role`, which must all be running."""
         return sum(host.get_cpu_seconds(self.get_pid(node)) for node in self.list_nodes(role))

@@ -19,8 +19,7 @@ table, and load them at their start, so a restarted storage server also refuses 
 The first fix let a change succeed while no store of its disk was connected, and left it to the next backup. A recovery
 then undid a resize. Such a command now waits for a backup, which the leader writes at once. So do drains, removals, and
 revocations below feature level 2. Without any storage server, a command takes effect but is not acknowledged. A store
-also confirmed a record that it had failed to write; it now refuses, which has no test. Idempotency keys are not stored, so a command that retries across a
-recovery can still report an error after taking effect.
+also confirmed a record that it had failed to write; it now refuses, which has no test. For retries across a recovery, see [KL10](kl10-command-fails-after-taking-effect.md).
 
 ## Cost
 

@@ -5,6 +5,8 @@
 **A slot outgrows its device.** Writes then get `ENOSPC` while other servers are empty, and status reports `disk_oversized`. The slot count fixes the
 segment and block index of every record, which data checksums cover too. Splitting a slot would rewrite the disk under a second geometry, which is a new
 feature; export and import with more `--slots` does that offline. `KnownBugDiskCannotOutgrowTheDevicesOfItsSlots` shows it.
+Refusing a `--slots` or `disk resize` whose slot could outgrow a device was rejected. A size says nothing about the data of a thin disk: a sparse image of 256 TiB and every
+import from a pipe would be refused in a large cluster, and snapshots make any slot grow.
 
 **Indexes fill a server's memory.** Status reports `memory_full`, but the planner knows only device space. No fix was attempted, since heartbeats would
 need another field, and every limit of the planner a second resource. `KnownBugUsableCapacityIgnoresTheMemoryOfIndexes` shows it.

@@ -17,8 +17,8 @@ continues on B without that write. When A returned, its sync replaced the block 
 
 ## How it works
 
-- A flag in the log record says that a write keeps what it replaces, so the logs of earlier releases replay as before. The flag needs
-  feature level 3: during a rolling upgrade, a server behaves like 0.5.0.
+- A flag in the log record says that a write keeps what it replaces, so the logs of earlier releases replay as before. In 0.6.0 the flag needed
+  feature level 3; see [W62](w62-abandoned-write-in-upgrade.md).
 - Only log records change the list, and every checkpoint restates it. Replay therefore rebuilds it exactly, and recovery treats its
   locations as used. A release without a later write is an ordinary update of the replica's watermark.
 - Each entry has its checksum. The repair of a damaged record asks its own store and the other replicas, expelled ones too, for that checksum.
@@ -41,7 +41,7 @@ A write holds space on one store until another has taken it, so two nearly full 
 A store that is short of space, or has trimmed a stripe, asks the owner for the watermark; otherwise the release would wait for the next lease renewal.
 
 A sync that reverts a large trim needs as much space as the replica keeps. If that is missing, the replica first reads those blocks from a current
-replica, which restores its damaged ones, and then frees them. Damage after that read hits the only current copy of a block. That is beyond the fault model, as an independent review agreed.
+replica, which restores its damaged ones, and then frees them [as it copies them](km15-sync-frees-replaced-data.md).
 The first version hung here, because the waiting sync held the device's repair turn, which that restoration needs.
 
 One wait remains, in [known issues](../../docs/known-issues.md): the unacknowledged writes of a dead gateway can hold the last blocks of a device.

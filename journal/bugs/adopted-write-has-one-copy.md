@@ -1,4 +1,6 @@
-# A write that a new owner keeps can have one copy (open)
+# A write that a new owner keeps can have one copy
+
+This is the analysis from before [the fix](w61-adopted-write-has-one-copy.md), which differs from the design below.
 
 **Found by** an independent test, in 1 of about 2,000 random schedules with slow links between the servers, abandoned requests and damage of one server.
 

@@ -17,4 +17,6 @@ trimmed blocks then show the parent's data again.
 | Drop the fills of a stopped `Flattener`. | It also stops for each request to release, and a busy shared disk would finish no fill. |
 | **Issue a fill only in the tenure that created it.** | Within one tenure, a flatten cannot end before an earlier fill, because its own fill of that stripe waits behind it. |
 
+A handover's successor whose view still has the flatten can undo no trim. A gateway omits whiteouts only once it has seen the unlink, and its successor inherits that view.
+
 **Test.** `FormerOwnerFillTest`, for both outcomes.

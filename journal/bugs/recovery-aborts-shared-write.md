@@ -8,7 +8,7 @@ fails with `EIO`. No data is lost or wrong.
 **Cause.** The recovery skips 1,024 layers. The former owner finds its write stored below the head layer, and cannot tell that from a snapshot that the other gateway
 has taken meanwhile. Acknowledging a write that such a snapshot holds would break P5.
 
-**Open.** Two fixes were rejected on paper:
+**Open**, except [for QEMU](takeover-error-pauses-vm.md). Two fixes were rejected on paper:
 
 | option | reason |
 |---|---|

@@ -34,7 +34,7 @@ recent request, can wait 40 ms. A disk with several connections keeps a log of 1
 **Tests.** `test_abandoned_requests.py`, `nbd_connection_order_test.cc`, `regained_ownership_test.cc` and
 `test_abandoned_vhost_user_requests.py`.
 
-## A proxy (item 1.8): no fix is possible
+## A proxy (item 1.8): no fix is possible with `CAN_MULTI_CONN`
 
 Two runs, with connection A through a proxy:
 
@@ -45,4 +45,4 @@ The gateway receives the same bytes and acknowledgements at the same times. NBD 
 answer, with or without TLS, so nothing that the gateway sends can separate the runs, and a proxy may report the close
 arbitrarily late. In run 2, `CAN_MULTI_CONN` and P2 require W to replace N. So it does in run 1. Closing older
 connections when a new one opens would fix run 1 and break every client with several connections.
-`test_write_that_a_proxy_forwards_after_the_close_is_dropped` is the expected failure.
+That mode is [opt-in](w63-proxy-delivers-abandoned-write.md).

@@ -218,12 +218,26 @@ void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32
                                loop_.GetTime());
       if (count == 1) {
         first.has_read_error = true;
+        if (on_damage_) ProbeDevice(request, first);
       } else {
         MarkCovered("blockstore.read_retried_by_block");
         SplitTransfer(request, {location, buffer_index, count});
       }
     }
   }
+  FinishRead(request);
+}
+
+void BlockReader::ProbeDevice(Request& request, Slot& slot) {
+  ++request.pending_read_count;
+  device_.Read(0, request.buffer.GetBlocks(slot.buffer_index),
+               [&request, &slot](const Status& status) {
+                 slot.is_device_failing = !status.ok();
+                 request.reader.FinishRead(request);
+               });
+}
+
+void BlockReader::FinishRead(Request& request) {
   --request.pending_read_count;
   if (!ContinueReading(request)) FinishRequest(request);
 }
@@ -255,22 +269,28 @@ void BlockReader::FinishRequest(Request& request) {
   spare_requests_.splice(spare_requests_.begin(), finished);
 }
 
-bool BlockReader::IsIntact(const Request& request, size_t slot_index) {
+bool BlockReader::VerifySlot(const Request& request, size_t slot_index) {
   const Slot& slot = request.slots[slot_index];
   if (!slot.entry.HasData()) return !IsUnreadable(slot.entry.GetKind());
-  return !slot.has_read_error &&
-         ComputeDataChecksum(request.segment, slot.block, request.buffer.GetBlocks(slot_index)) ==
-             slot.entry.checksum;
+  const bool is_intact =
+      !slot.has_read_error &&
+      ComputeDataChecksum(request.segment, slot.block, request.buffer.GetBlocks(slot_index)) ==
+          slot.entry.checksum;
+  if (!is_intact && !slot.is_device_failing && on_damage_ &&
+      request.segment.disk != kReservedDiskId)
+    on_damage_(slot.entry.location, slot.entry.checksum);
+  return is_intact;
 }
 
 Status BlockReader::VerifySlots(const Request& request) {
+  Status status;
   for (size_t i = 0; i < request.slots.size(); ++i) {
-    if (IsIntact(request, i)) continue;
-    return absl::DataLossError(fmt::format(
+    if (VerifySlot(request, i) || !status.ok()) continue;
+    status = absl::DataLossError(fmt::format(
         "block {} of segment {} of disk {} is {}", request.slots[i].block, request.segment.index,
         request.segment.disk, request.slots[i].has_read_error ? "unreadable" : "damaged"));
   }
-  return absl::OkStatus();
+  return status;
 }
 
 RecordSet BlockReader::TakeRecords(Request& request) {
@@ -282,11 +302,10 @@ RecordSet BlockReader::TakeRecords(Request& request) {
   size_t slot_index = 0;
   for (BlockRecord& record : result.records) {
     if (record.kind != RecordKind::kData) continue;
-    if (IsIntact(request, slot_index)) {
+    if (VerifySlot(request, slot_index)) {
       result.data += AsStringView(request.buffer.GetBlocks(slot_index));
     } else {
       record.kind = RecordKind::kDamaged;
-      ++result.checksum_error_count;
       result.has_read_error = result.has_read_error || request.slots[slot_index].has_read_error;
     }
     ++slot_index;

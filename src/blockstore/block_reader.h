@@ -25,6 +25,7 @@ class BlockReader {
   std::optional<Start> GetOldestStart() const;
 
   // See the BlockStore methods of the same names.
+  void SetDamageHandler(BlockStore::DamageHandler handler) { on_damage_ = std::move(handler); }
   void Read(SegmentId segment, IndexPager& pager, Layer layer, BlockRange blocks,
             BlockStore::ReadCallback on_done);
   void ReadRecords(SegmentId segment, IndexPager& pager, std::span<const BlockRange> ranges,
@@ -42,6 +43,8 @@ class BlockReader {
     uint32_t buffer_index = 0;
     bool is_on_device = false;
     bool has_read_error = false;
+    // After that error, the device could not read its superblock either.
+    bool is_device_failing = false;
   };
 
   // One device read.
@@ -89,16 +92,21 @@ class BlockReader {
   void SubmitTransfer(Request& request, Transfer transfer);
   void FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
                       const Status& status);
+  // Sets `slot.is_device_failing`, as one more pending read of `request`.
+  void ProbeDevice(Request& request, Slot& slot);
+  void FinishRead(Request& request);
   static Slot& FindSlot(Request& request, uint32_t buffer_index);
   void FinishRequest(Request& request);
-  static bool IsIntact(const Request& request, size_t slot_index);
-  static Status VerifySlots(const Request& request);
-  static RecordSet TakeRecords(Request& request);
+  // Returns whether the slot is intact, and passes damaged data to `on_damage_`.
+  bool VerifySlot(const Request& request, size_t slot_index);
+  Status VerifySlots(const Request& request);
+  RecordSet TakeRecords(Request& request);
 
   EventLoop& loop_;
   Device& device_;
   const LogWriter& log_;
   SlowReadErrors slow_errors_;
+  BlockStore::DamageHandler on_damage_;
   std::list<Request> requests_;  // Oldest first.
   std::list<Request> spare_requests_;
   uint64_t spare_block_count_ = 0;

@@ -29,6 +29,8 @@ constexpr size_t kMaxPropertiesSize = 2 * kKiB;
 // The pace of the checkpoints that no mutation pays for.
 constexpr uint64_t kReclaimStepBytes = 64 * kKiB;
 constexpr Duration kReclaimInterval = 1ms;
+// Such a record is no larger than that of the largest Install.
+constexpr size_t kMaxReleasedLocationCount = 4096;
 
 BlockRange ClampRange(BlockRange blocks) {
   return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
@@ -54,7 +56,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         state_(store_->state),
         uuid_(store_->superblock.FormatUuid()),
         hang_detector_(loop, device),
-        log_(loop, hang_detector_, *store_, options,
+        log_(loop, flush_monitor_, *store_, options,
              [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
@@ -78,13 +80,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
                    options.discard_delay),
         metadata_scrubber_({loop, device}, *store_, log_, pager_,
                            [this] { UpdateLogReservation(); }) {
-    UpdateLogReservation();
     if (options.get_host_counter) host_counter_ = options.get_host_counter(uuid_);
-    // Background work could otherwise raise the counter of an old image to that of the host.
-    if (host_counter_ != nullptr &&
-        log_.GetAcknowledgedBatchNumber() < host_counter_->GetCommitCounter()) {
-      host_counter_->BeginBoot(/*boot_id=*/0, host_counter_->GetCommitCounter());
-    }
+    UpdateLogReservation();
+    if (!options.defers_background_work) StartBackgroundWork();
   }
 
   const std::string& GetUuid() const override { return uuid_; }
@@ -106,7 +104,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   }
   void SetIntentLogEnabled(bool is_enabled) override { log_.SetIntentLogEnabled(is_enabled); }
   bool MayLackCommits() const override { return log_.HasLossMark(); }
-  void StartMetadataScrub() override { metadata_scrubber_.StartPass(); }
+  void StartMetadataScrub(ScrubPacer pacer) override {
+    metadata_scrubber_.StartPass(std::move(pacer));
+  }
   bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
   uint64_t GetMetadataErrorCount() const override {
     return store_->repairs.size() + metadata_scrubber_.GetErrorCount();
@@ -122,6 +122,11 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
       defragmenter_.emplace(state_, pager_, store_->free_space, space_, mover_, MakePacer());
   }
   void EnableReplacedBlocks() override { keeps_replaced_blocks_ = true; }
+  void EnableCommitPairs() override {
+    if (log_.GetFormatVersion() < kFormatVersionV07)
+      log_.RequireBatch(log_.GetOpenBatchNumber() + kCommitSlotCount);
+    log_.UpgradeFormat(kFormatVersionV07);
+  }
   void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
     return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
@@ -145,6 +150,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     BeginRecord(record_, RecordType::kSetProperties, {});
     AppendBytes(record_, AsBytes(properties));
     CommitRecord();
+    StartBackgroundWork();
   }
 
   std::vector<SegmentId> ListReplicas() const override {
@@ -256,6 +262,9 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     CommitRecord();
   }
 
+  void SetDamageHandler(DamageHandler handler) override {
+    reader_.SetDamageHandler(std::move(handler));
+  }
   void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
     activity_.RecordRequest();
     reader_.Read(segment, pager_, layer, blocks, std::move(on_done));
@@ -284,8 +293,13 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     }
     return ranges;
   }
-  void ReleaseReplacedBlocks(SegmentId segment, Version last) override {
+  void ReleaseReplacedBlocks(SegmentId segment, Version last,
+                             std::span<const uint32_t> kept_checksums) override {
     if (GetKeptBlockCount(segment) == 0) return;
+    if (log_.GetFormatVersion() >= kFormatVersionV07) {
+      return ReleaseLocations(
+          segment, state_.GetReplica(segment).replaced_blocks.ListUnneeded(last, kept_checksums));
+    }
     BeginRecord(record_, RecordType::kReleaseReplaced, segment);
     AppendVersion(record_, last);
     CommitRecord();
@@ -386,7 +400,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     // A write without a watermark comes from no owner.
     const bool keeps_replaced = keeps_replaced_blocks_ && stamp.acknowledged != Version() &&
                                 stamp.version > stamp.acknowledged;
-    if (keeps_replaced) log_.UpgradeFormat(kMaxFormatVersion);
+    if (keeps_replaced) log_.UpgradeFormat(kFormatVersionV06);
     BeginRecord(record_, type, segment, keeps_replaced ? RecordHeader::kKeepsReplacedFlag : 0);
     AppendStamp(record_, stamp);
   }
@@ -401,11 +415,16 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
     const uint64_t whiteout_count =
         std::ranges::count(records, RecordKind::kWhiteout, &BlockRecord::kind);
-    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
-        segment, blocks, layers,
-        {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count},
-        IsDeferrable(stamp)));
-    if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kMaxFormatVersion);
+    const Replica& replica = state_.GetReplica(segment);
+    std::vector<Location> duplicates;
+    if (stamp == nullptr && !replica.progress.IsComplete() &&
+        log_.GetFormatVersion() >= kFormatVersionV07)
+      duplicates = replica.replaced_blocks.ListDuplicates(replica.progress.run_start, records);
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(segment, blocks, layers,
+                                              {records.size(), data.size() / kBlockSize,
+                                               damaged_count, whiteout_count, duplicates.size()},
+                                              IsDeferrable(stamp)));
+    if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kFormatVersionV06);
     if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
       log_.UpgradeFormat();
       flags |= kMatchLayerGroupFlag;
@@ -423,13 +442,25 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
       } else if (record.kind == RecordKind::kWhiteout) {
         entry = {IndexEntry::kWhiteoutLocation};
       } else if (record.kind == RecordKind::kLost) {
-        log_.UpgradeFormat(kMaxFormatVersion);
+        log_.UpgradeFormat(kFormatVersionV06);
         entry = {IndexEntry::kLostLocation, record.checksum};
       }
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }
     CommitRequest(segment, data.size() / kBlockSize);
+    ReleaseLocations(segment, std::move(duplicates));
     return absl::OkStatus();
+  }
+
+  void ReleaseLocations(SegmentId segment, std::vector<Location> locations) {
+    std::ranges::sort(locations);
+    for (std::span<const Location> rest = locations; !rest.empty();) {
+      const size_t count = std::min<size_t>(rest.size(), kMaxReleasedLocationCount);
+      BeginRecord(record_, RecordType::kReleaseLocations, segment);
+      AppendArray(record_, rest.first(count));
+      CommitRecord();
+      rest = rest.subspan(count);
+    }
   }
 
   // Adds whole blocks to the open batch, and returns their locations.
@@ -478,10 +509,18 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     flusher_.HandleRecord();
   }
 
+  void StartBackgroundWork() {
+    if (std::exchange(has_background_work_, true)) return;
+    collector_.ResumeCollections();
+    orphan_reclaimer_.ResumePass();
+    UpdateLogReservation();
+  }
+
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
   // Nor may a damaged log wait for them.
   void UpdateLogReservation() {
     space_.GetLogReservation().Update();
+    if (!has_background_work_) return;
     const bool is_reclaimable = space_.GetLogReservation().IsReclaimable();
     if (!(is_reclaimable || metadata_scrubber_.NeedsCheckpoint()) || !log_.GetHealth().ok()) return;
     reclaim_timer_.StartIfIdle(kReclaimInterval, [this, is_reclaimable] {
@@ -504,11 +543,14 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   EventLoop& loop_;
   const BlockStoreOptions options_;
   HostCounter* host_counter_ = nullptr;
+  bool has_background_work_ = false;
   bool keeps_replaced_blocks_ = false;
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;
   HangDetector hang_detector_;
+  // Every write must use it.
+  FlushMonitor flush_monitor_{hang_detector_};
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;
@@ -522,7 +564,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
   Discarder discarder_;
-  StoreGrower grower_{{loop_, hang_detector_}, *store_, log_, space_};
+  StoreGrower grower_{loop_, flush_monitor_, *store_, log_, space_};
   MetadataScrubber metadata_scrubber_;
   OrphanReclaimer orphan_reclaimer_{loop_, state_, log_, pager_};
 };

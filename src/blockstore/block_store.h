@@ -16,6 +16,7 @@
 #include "blockstore/store_types.h"
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
+#include "runtime/future.h"
 #include "runtime/host_counter.h"
 #include "runtime/task.h"
 
@@ -30,6 +31,9 @@ struct BlockStoreOptions {
   std::function<Task<Status>(std::string uuid, std::string properties)> admit_store;
   // Returns the store's counter, which must outlive it, or null. May be null.
   std::function<HostCounter*(const std::string& uuid)> get_host_counter;
+  // The store commits nothing by itself before the first SetProperties. The caller can thus record
+  // the commit counter that Open has found, before background work raises that of an old image.
+  bool defers_background_work = false;
 
   // Internal limits, which tests shrink to reach rare branches.
 
@@ -75,6 +79,7 @@ class BlockStore {
   using ReadCallback = absl::AnyInvocable<void(const Status&, ByteSpan data)>;
   using RecordsCallback = absl::AnyInvocable<void(StatusOr<RecordSet>)>;
   using IndexCallback = absl::AnyInvocable<void(StatusOr<IndexPin>)>;
+  using DamageHandler = absl::AnyInvocable<void(uint32_t location, uint32_t checksum)>;
 
   // The most blocks in one Write or Read, and the most kData records in one Install.
   static constexpr uint64_t kMaxTransferBlocks = 1024;
@@ -101,8 +106,7 @@ class BlockStore {
   // Open has found both copies of a frame destroyed, so the store may lack the last mutations that
   // WaitRecoverable confirmed. That holds, also over restarts, until the next SetProperties.
   virtual bool MayLackCommits() const = 0;
-  // As an earlier process has left it, but without its boot if the device lacked commits. May be
-  // null.
+  // As an earlier process has left it, until StartHostCounter. May be null.
   virtual const HostCounter* GetHostCounter() const = 0;
   // From now on, the host counter follows GetCommitCounter.
   virtual void StartHostCounter(uint64_t boot_id) = 0;
@@ -136,12 +140,17 @@ class BlockStore {
   // another history, until the gap closes. That raises the format version.
   virtual void EnableReplacedBlocks() = 0;
 
+  // The store soon begins to write each commit block twice, which raises the format version to 4.
+  virtual void EnableCommitPairs() = 0;
+
   // If the device has been enlarged, adds its new space in the background. Needs format version 3.
   virtual void StartGrowth() = 0;
 
   // Verifies in the background the metadata that the next Open would read, and replaces what is
   // damaged. Does nothing while IsScrubbingMetadata, which lasts until the repairs are durable.
-  virtual void StartMetadataScrub() = 0;
+  // Unless `pacer` is null, the scrub awaits it whenever it has read as many blocks as it returned.
+  using ScrubPacer = absl::AnyInvocable<Future<uint64_t>()>;
+  virtual void StartMetadataScrub(ScrubPacer pacer = nullptr) = 0;
   virtual bool IsScrubbingMetadata() const = 0;
   // The errors that Open and the scrubs since have found.
   virtual uint64_t GetMetadataErrorCount() const = 0;
@@ -222,6 +231,10 @@ class BlockStore {
 
   // Reads.
 
+  // `handler` runs for each data block that any read finds unreadable or different from its
+  // `checksum`, except in kReservedDiskId. It must not call the store.
+  virtual void SetDamageHandler(DamageHandler handler) = 0;
+
   // Reads each block's record with the highest layer at or below `layer`; zeros if there is none.
   // Fails with DataLoss on a checksum mismatch, a device read error, or a kDamaged or kLost record.
   virtual void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) = 0;
@@ -244,8 +257,10 @@ class BlockStore {
   virtual bool NeedsKeptBlocks() const = 0;
   // Returns the ranges of the writes up to `last` for which the store keeps blocks, in any order.
   virtual std::vector<BlockRange> ListReplacedRanges(SegmentId segment, Version last) const = 0;
-  // Frees those blocks.
-  virtual void ReleaseReplacedBlocks(SegmentId segment, Version last) = 0;
+  // Frees those blocks. From format version 4 on, those with one of the ascending `kept_checksums`
+  // stay, and an Install frees each block of an earlier run whose data it stores again.
+  virtual void ReleaseReplacedBlocks(SegmentId segment, Version last,
+                                     std::span<const uint32_t> kept_checksums) = 0;
 
   // Queries. They require that the index of their blocks is resident. Those that return a prefix
   // require that only of the first block, and end where the index is not resident. A resident index
@@ -292,6 +307,8 @@ class BlockStore {
 
     std::vector<Extent> extents;
     uint64_t end = 0;
+    // If either layer has a kLost record, the first range with one. `extents` are inexact there.
+    BlockRange lost_blocks;
   };
   // Returns the blocks for which two live layers see different records, ascending, within a
   // non-empty prefix of `blocks`.

@@ -58,8 +58,9 @@ std::optional<Superblock> DecodeSuperblock(ByteSpan block) {
 }
 
 void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
-                  MutableByteSpan block) {
+                  MutableByteSpan block, CommitMode mode) {
   FillBlock(GetStructBytes(commit), log_tail, block);
+  block.back() = static_cast<uint8_t>(mode);
   StoreChecksum(superblock.GetChecksumSeed(), block);
 }
 

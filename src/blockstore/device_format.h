@@ -22,7 +22,10 @@ inline constexpr uint32_t kMinFormatVersion = 1;
 // Of a new store.
 inline constexpr uint32_t kFormatVersion = 2;
 // A store gets it with the first record or frame that needs it, which only kFeatureLevelV06 causes.
-inline constexpr uint32_t kMaxFormatVersion = 3;
+inline constexpr uint32_t kFormatVersionV06 = 3;
+// Adds pairs of commit blocks. Only kFeatureLevelV07 causes it.
+inline constexpr uint32_t kFormatVersionV07 = 4;
+inline constexpr uint32_t kMaxFormatVersion = kFormatVersionV07;
 inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
 inline constexpr uint64_t kCommitMagic = 0x31'4d'43'4c'41'54'45'50;      // "PETALCM1"
 
@@ -73,6 +76,9 @@ struct Superblock {
   IntentRings intent_rings;
   // Not 0 once the store has grown: its first `block_count`, where the parity blocks still begin.
   uint64_t parity_location = 0;
+  // One for each group of a stripe, or zeros. See ParityWriter. They lie in the data area, and
+  // versions up to 0.6.0 treat them as free space.
+  std::array<Location, kMaxParityStride> spare_parity_locations = {};
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {
@@ -84,7 +90,7 @@ struct Superblock {
   // The parity blocks that lie in the data area of a store that has grown.
   uint64_t CountInnerParityBlocks() const { return parity_location != 0 ? parity_block_count : 0; }
   void Grow(uint64_t new_block_count) {
-    version = kMaxFormatVersion;
+    version = std::max(version, kFormatVersionV06);
     parity_location = GetFirstParityLocation();
     block_count = new_block_count;
   }
@@ -165,6 +171,16 @@ struct CheckpointState {
   }
 };
 
+// The last byte of a commit block, which the log's tail never reaches.
+enum class CommitMode : uint8_t {
+  // The commit has one block. The four slots are written in rotation.
+  kSingle,
+  // The same in the last slot, but the next commit is a pair.
+  kLastSingle,
+  // This commit and all later ones have two equal blocks, in the first two or the last two slots.
+  kPair
+};
+
 // Ends a batch. Its block also holds the bytes of the log that do not fill a log block yet.
 struct Commit {
   uint64_t checksum = 0;  // Of the rest of the block.
@@ -175,7 +191,18 @@ struct Commit {
   LogCursor end;
   CheckpointState checkpoint;
 
-  Location GetLocation() const { return kSuperblockCount + sequence % kCommitSlotCount; }
+  // Of the first block.
+  Location GetLocation(CommitMode mode = CommitMode::kSingle) const {
+    return kSuperblockCount + sequence * GetCopyCount(mode) % kCommitSlotCount;
+  }
+  static Location GetCopyCount(CommitMode mode) { return mode == CommitMode::kPair ? 2 : 1; }
+  // Returns the mode of this commit, if the one before it has `previous_mode`.
+  CommitMode ChooseMode(CommitMode previous_mode, uint32_t format_version) const {
+    if (previous_mode != CommitMode::kSingle) return CommitMode::kPair;
+    const bool ends_rotation =
+        format_version >= kFormatVersionV07 && GetLocation() == kFirstLogLocation - 1;
+    return ends_rotation ? CommitMode::kLastSingle : CommitMode::kSingle;
+  }
 
   // Returns whether the batch is acknowledged only once the next commit block is durable. Versions
   // up to 0.4.0 do not wait for that. They copy `magic` unchanged, so it depends on `sequence`.
@@ -227,8 +254,9 @@ void EncodeSuperblock(const Superblock& superblock, MutableByteSpan block);
 std::optional<Superblock> DecodeSuperblock(ByteSpan block);
 
 void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
-                  MutableByteSpan block);
+                  MutableByteSpan block, CommitMode mode = CommitMode::kSingle);
 std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block);
+inline CommitMode GetCommitMode(ByteSpan block) { return CommitMode{block.back()}; }
 
 // Returns the block's checksum.
 uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,

@@ -16,8 +16,10 @@ constexpr uint64_t kMinGrowthBlockCount = 2 * kMiB / kBlockSize;
 Task<Status> StoreGrower::WriteSuperblocks(const Superblock& superblock) {
   if (superblock.GetTrailerBlockCount() != 0) {
     EncodeSuperblock(superblock, trailer_.GetBlocks(0));
+    const uint64_t error_count = flush_monitor_.GetErrorCount();
     PETAL_CO_RETURN_IF_ERROR(
         co_await io_.WriteDurably(superblock.block_count, trailer_.GetBlocks(0)));
+    PETAL_CO_RETURN_IF_ERROR(flush_monitor_.CheckErrorsSince(error_count));
   }
   log_.GrowSuperblocks(superblock.block_count);
   // Each batch writes one copy.

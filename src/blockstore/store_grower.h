@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/space/space_manager.h"
 
@@ -9,8 +10,9 @@ namespace petal::blockstore {
 // parity blocks stay where they are.
 class StoreGrower {
  public:
-  StoreGrower(DeviceIo io, RecoveredStore& store, LogWriter& log, SpaceManager& space)
-      : io_(io), store_(store), log_(log), space_(space) {}
+  StoreGrower(EventLoop& loop, FlushMonitor& device, RecoveredStore& store, LogWriter& log,
+              SpaceManager& space)
+      : io_{loop, device}, flush_monitor_(device), store_(store), log_(log), space_(space) {}
 
   // Does nothing while it is running, or unless the device has grown.
   void Start() {
@@ -23,6 +25,7 @@ class StoreGrower {
   Task<Status> WriteSuperblocks(const Superblock& superblock);
 
   const DeviceIo io_;
+  const FlushMonitor& flush_monitor_;
   RecoveredStore& store_;
   LogWriter& log_;
   SpaceManager& space_;

@@ -314,6 +314,13 @@ bool StoreState::ApplyToReplica(const RecordHeader& header, ByteReader& reader, 
                                             freed);
       return true;
     }
+    case RecordType::kReleaseLocations: {
+      const auto locations =
+          reader.ReadArray<Location>(reader.GetRemainingSize() / sizeof(Location));
+      if (!std::ranges::is_sorted(locations)) return false;
+      replica.replaced_blocks.ReleaseLocations(locations, freed);
+      return true;
+    }
     case RecordType::kClearReplica:
       ClearReplica(replica, freed);
       return true;

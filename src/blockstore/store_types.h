@@ -51,8 +51,6 @@ struct RecordSet {
   std::string data;
   // A record is kDamaged only because the device failed to read it, which may be transient.
   bool has_read_error = false;
-  // The kDamaged records that were not installed as such.
-  uint64_t checksum_error_count = 0;
 };
 
 // Which tombstones a query lists or counts. A replica with a gap has one for each trimmed block, so

@@ -109,6 +109,8 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
     if (log_block_count == 0) superblock.log_block_count -= superblock.GetTrailerBlockCount();
   }
   superblock.parity_stride = superblock.ChooseParityStride();
+  for (uint64_t i = 0; i < superblock.parity_stride; ++i)
+    superblock.spare_parity_locations[i] = static_cast<Location>(superblock.block_count - 1 - i);
   PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
 
   const BlockBuffer buffer(kCommitSlotCount);

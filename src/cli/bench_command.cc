@@ -8,6 +8,7 @@
 #include "cli/copies_option.h"
 #include "cli/output.h"
 #include "cli/protocol_option.h"
+#include "cli/usage_error.h"
 #include "loadgen/bench.h"
 #include "loadgen/report.h"
 
@@ -128,7 +129,7 @@ StatusOr<bench::BenchOptions> ResolveOptions(const BenchArguments& arguments,
   if (arguments.start_at_seconds != 0) {
     const std::chrono::duration<double> start_at(arguments.start_at_seconds);
     if (!(abs(start_at - std::chrono::system_clock::now().time_since_epoch()) < 24h)) {
-      return absl::InvalidArgumentError(
+      return MakeUsageError(
           "--start-at must be within a day of now, in seconds as `date +%s` prints them");
     }
     options.start_at = std::chrono::round<Duration>(start_at);

@@ -1,5 +1,6 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "base/parse.h"
 #include "cli/output.h"
+#include "cli/usage_error.h"
 #include "daemon/credential_files.h"
 #include "runtime/files.h"
 
@@ -52,14 +54,29 @@ int ReportUsageError(const CLI::App& command, const std::string& message, bool a
   return kUsageExitCode;
 }
 
-// An empty value, usually from an unset shell variable, must not select the option's default.
-void RejectEmptyValues(CLI::App& command) {
+bool TakesInteger(const CLI::Option& option) {
+  const std::string type = option.get_type_name();
+  const std::string name = type.substr(0, type.find_first_of(": "));
+  return name == "UINT" || name == "INT" || name == "N" || name == "COUNT" || name == "DISK_ID";
+}
+
+// CLI11 would parse the value as octal.
+std::string RemoveLeadingZeros(std::string value) {
+  const size_t begin = value.find_first_not_of(" \t+-");
+  while (begin != std::string::npos && value[begin] == '0' && absl::ascii_isdigit(value[begin + 1]))
+    value.erase(begin, 1);
+  return value;
+}
+
+void AddValueRules(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_items_expected_max() == 0) continue;
+    if (TakesInteger(*option)) option->transform(RemoveLeadingZeros);
+    // An empty value, usually from an unset shell variable, must not select the option's default.
     option->check(
         [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) RejectEmptyValues(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) AddValueRules(*subcommand);
 }
 
 template <typename T>
@@ -118,7 +135,7 @@ void CommandLine::SetAction(CLI::App& command, Action action) {
 }
 
 int CommandLine::Run(int argument_count, const char* const* arguments) {
-  RejectEmptyValues(root_);
+  AddValueRules(root_);
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
@@ -156,7 +173,7 @@ int CommandLine::RunAction(const CLI::App& command) const {
     }
     if (status.ok()) return 0;
     PrintError(status, options_.json);
-    return kFailureExitCode;
+    return status.GetPayload(kUsageErrorPayload) ? kUsageExitCode : kFailureExitCode;
   }
   return ReportUsageError(command, fmt::format("expected a command ({})", ListSubcommands(command)),
                           options_.json);

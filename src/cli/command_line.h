@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <utility>
 #include <vector>
@@ -24,6 +25,8 @@ struct GlobalOptions {
   bool is_timeout_explicit = false;
   // --request-id: commands with the same ID and arguments take effect once.
   std::string request_id;
+  // Set once the leader has reported that an earlier command with this ID was applied.
+  std::shared_ptr<bool> is_repetition = std::make_shared<bool>();
   // --json: print one JSON document in place of text.
   bool json = false;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "client/clock_monitor.h"
 #include "client/export_table.h"
 #include "client/routing/gateway_proxy.h"
 #include "client/routing/standby_connector.h"
@@ -72,6 +73,10 @@ class ClientNode final : public Client,
     exports_.SetEndpointCallback(std::move(describe_endpoint));
   }
 
+  void SetRecordedClientsCallback(RecordedClientsCallback list_clients) override {
+    exports_.SetRecordedClientsCallback(std::move(list_clients));
+  }
+
   void SetServingCallback(ServingCallback check_serving) override {
     exports_.SetServingCallback(std::move(check_serving));
   }
@@ -114,6 +119,8 @@ class ClientNode final : public Client,
     return petal::ConnectToServers(context_, addresses);
   }
 
+  void SetPayloadStore(PayloadStore* store) override { context_.SetPayloadStore(store); }
+
   void SaveState(pb::SavedClient& saved) override {
     while (context_.RunPostedCallbacks()) {
     }
@@ -122,6 +129,8 @@ class ClientNode final : public Client,
     cluster.set_installation_id(last_update_.installation_id);
     cluster.set_term_id(last_update_.term_id);
     SaveContext(context_, saved);
+    clock_monitor_.SaveState(saved);
+    for (const std::string& name : exports_.GetHeldNames()) saved.add_held_names(name);
     saved.set_highest_epoch(sessions_.GetHighestEpoch());
     saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
     for (const auto& [id, session] : sessions_.GetSessions())
@@ -139,6 +148,8 @@ class ClientNode final : public Client,
     sessions_.RecordEpoch(saved.highest_epoch());
     LimitReadLease(saved.read_lease_ns());
     RestoreContext(saved, context_);
+    clock_monitor_.RestoreState(saved);
+    for (const std::string& name : saved.held_names()) exports_.RestoreHold(name);
     for (pb::SavedSession& saved_session : *saved.mutable_sessions()) {
       DiskSession& session =
           sessions_.AddSession(saved_session.id(), saved_session.segments_size());
@@ -168,10 +179,7 @@ class ClientNode final : public Client,
   Task<Status> Register(Channel& channel) override {
     is_new_session_ = true;
     // Each thread reports every disk, since the first registration ends all earlier generations.
-    if (options_.watermark_store) {
-      PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, *options_.watermark_store,
-                                                                unreported_watermarks_));
-    }
+    PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, unreported_watermarks_));
     pb::Request request;
     pb::RegisterGateway& registration = *request.mutable_register_gateway();
     registration.set_name(options_.name);
@@ -186,14 +194,21 @@ class ClientNode final : public Client,
     registration.mutable_last_update()->set_term_id(last_update_.term_id);
     if (sessions_.GetHighestEpoch() == 0)
       registration.set_installation_id(last_update_.installation_id);
+    registration.set_update_installation_id(last_update_.installation_id);
     registration.set_was_refused(leader_.WasRefused());
     const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());
     }
-    if (result.ok() && result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
-    co_return result.status();
+    PETAL_CO_RETURN_IF_ERROR(result.status());
+    if (result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
+    // Only the registration compares the histories. A leader with an old state ignores the reports.
+    for (const pb::EarlierWatermarks& report : std::exchange(unreported_watermarks_, {}))
+      options_.watermark_store->RetireArray(report.instance(),
+                                            report.watermarks(0).segment().disk(),
+                                            options_.earlier_update.installation_id);
+    co_return absl::OkStatus();
   }
 
   pb::Request BuildHeartbeat() override {
@@ -279,7 +294,8 @@ class ClientNode final : public Client,
     }
     if (request.has_relay_call())
       return proxy_.ForwardCall(request.relay_call(), std::move(responder));
-    if (request.has_list_owned_segments()) return responder.Send(sessions_.ListOwnedSegments());
+    if (request.has_list_owned_segments())
+      return responder.Send(sessions_.ListOwnedSegments(request.list_owned_segments()));
     if (request.has_seal_owned_segments())
       responder.Send(sessions_.SealSegments(request.seal_owned_segments()));
   }
@@ -301,6 +317,11 @@ class ClientNode final : public Client,
   }
 
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
+    if (request.has_clock_report()) {
+      if (clock_monitor_.DetectLag(channel.GetPeer().name(), request.clock_report()))
+        sessions_.VoidLeases();
+      return;
+    }
     if (request.has_watch_server())
       return leader_.GetAnnouncementForwarder().HandleRequest(channel, request);
     Responder responder(channel, request);
@@ -360,9 +381,10 @@ class ClientNode final : public Client,
   SuspectReporter suspect_reporter_{node_, leader_};
   GatewayProxy proxy_{context_, node_.network, leader_};
   UpdatePosition last_update_ = options_.earlier_update;
-  SessionTable sessions_{context_, leader_, options_};
+  SessionTable sessions_{context_, leader_, options_, last_update_};
   StandbyConnector standby_connector_{context_, leader_, sessions_.GetSessions(),
                                       options_.known_servers.get()};
+  ClockMonitor clock_monitor_{node_};
   ExportTable exports_{context_};
   std::vector<Callback> ready_callbacks_;
   // True from a registration until its first update.

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "client/disk.h"
+#include "client/payload_store.h"
 #include "client/watermark_store.h"
 #include "protocol/cluster_options.h"
 #include "protocol/map.pb.h"
@@ -85,6 +86,11 @@ class Client : public DiskDirectory {
   using EndpointCallback = absl::AnyInvocable<StatusOr<pb::Endpoint>(const std::string& name)>;
   virtual void SetEndpointCallback(EndpointCallback describe_endpoint) = 0;
 
+  // `list_clients` returns those that may reconnect, which prevent `disk detach --if-unused` too.
+  using RecordedClientsCallback =
+      absl::AnyInvocable<std::vector<pb::ConnectedClient>(const std::string& name)>;
+  virtual void SetRecordedClientsCallback(RecordedClientsCallback list_clients) = 0;
+
   // The disks that must admit no new client, because `disk detach --if-unused` has found none.
   virtual const std::set<std::string>& GetHeldNames() const = 0;
 
@@ -113,8 +119,10 @@ class Client : public DiskDirectory {
   // The addresses of the storage servers that have answered on a direct connection.
   virtual std::vector<std::string> ListConnectedServers() const = 0;
   // Returns Unavailable while a connection is still being opened; call it again until then. Fails
-  // with another code if every connection has failed.
+  // with another code if every connection has failed, and a server has refused one.
   virtual Status ConnectToServers(const std::vector<std::string>& addresses) = 0;
+  // SaveState and RestoreState use `store`, unless it is null.
+  virtual void SetPayloadStore(PayloadStore* store) = 0;
   // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once
   // its event loop has continued.
   virtual void SaveState(pb::SavedClient& saved) = 0;

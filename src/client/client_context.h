@@ -6,6 +6,7 @@
 
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
+#include "client/payload_store.h"
 #include "client/routing/link_monitor.h"
 #include "client/routing/second_server_watch.h"
 #include "protocol/node.h"
@@ -74,6 +75,9 @@ class ClientContext {
   ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
   const std::map<std::string, ServerLink>& GetLinks() const { return links_.GetLinks(); }
 
+  void SetPayloadStore(PayloadStore* store) { payload_store_ = store; }
+  PayloadStore* GetPayloadStore() const { return payload_store_; }
+
   // Runs `callback` from the event loop, unless the client is destroyed first.
   void Post(Callback callback) {
     posted_.push_back(std::move(callback));
@@ -91,6 +95,7 @@ class ClientContext {
   const bool shifts_reads_;
   const bool allows_polling_;
   HedgePolicy hedge_policy_;
+  PayloadStore* payload_store_ = nullptr;
   uint64_t read_count_ = 0;
   Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;

@@ -23,13 +23,18 @@ struct DiskExtent {
   bool is_changed = false;
 };
 
+inline Status MakeTakeoverError() {
+  return absl::AbortedError("another gateway took over the disk during the write");
+}
+
 // An attached disk or snapshot, used from one event loop.
 //
 // Offsets and lengths are in bytes and need no alignment; a length is never 0. Requests that
 // overlap take effect in the order of the calls, unless both only read, or the earlier one has
 // waited 1 s for a segment that the later one does not touch. A write also passes a read that has
-// waited 1 s for an intact copy, and any request a write whose `requester` is silent. A buffer must
-// stay valid until its callback runs. Callbacks come from the event loop, never from a method.
+// waited 1 s for an intact copy or a parent, and any request a write whose `requester` is silent. A
+// buffer must stay valid until its callback runs. Callbacks come from the event loop, never from a
+// method.
 //
 // Requests wait through failures of the cluster. They fail only with
 //   OutOfRange:        the range exceeds GetSize();
@@ -60,6 +65,9 @@ class Disk {
   virtual bool IsReadOnly() const = 0;
   // Requests are waiting for the disk's IOPS or bandwidth limit.
   virtual bool IsThrottled() const { return false; }
+  // Returns true if no other gateway can serve the disk without a further change of owner.
+  // Otherwise this gateway acquires the disk, for as long as the call is repeated every few ms.
+  virtual bool RequestExclusiveAccess() { return true; }
   // Returns what an unanswered request at `offset` waits for, for a diagnostic message.
   virtual std::string DescribeWait(uint64_t /*offset*/) const { return "waits for the server"; }
 

@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "protocol/peer_probe.h"
 #include "protocol/problem_kinds.h"
+#include "protocol/unseen_changes.h"
 
 namespace petal {
 namespace {
@@ -22,6 +23,10 @@ constexpr int kMissedHeartbeatCount = 2;
 constexpr Duration kStallTime = 5s;
 // A release that no other gateway awaits does not hold new requests behind one of this age.
 constexpr Duration kNeedlessReleaseTimeout = 500ms;
+// For how long the owner of a shared disk keeps it after a negotiation has polled or ended.
+constexpr Duration kNegotiationHoldTime = 250ms;
+// A negotiation waits this long for the handover of a further segment.
+constexpr Duration kSegmentHandoverTimeout = 3s;
 constexpr Duration kMinErrorReportTime = 1min;
 // Requests this soon after an error may have been sent before the guest was paused for it.
 constexpr Duration kGuestPauseDelay = 1s;
@@ -82,7 +87,11 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
             if (!deferred_.empty()) request.overtake_time = context_.GetLoop().GetEventTime();
             SubmitAdmitted(request);
           }),
-      flattener_(context.GetLoop(), leader, clone_reader_, pipeline_, segment_count),
+      flattener_(context.GetLoop(), leader, clone_reader_, pipeline_, segment_count,
+                 [this] {
+                   UpdateFlattener();
+                   UpdateOwnership();
+                 }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}
@@ -126,6 +135,7 @@ void DiskSession::SetGeneration(Generation generation) {
   may_lack_members_ = true;
   if (generation != 0) {
     last_generation_ = generation;
+    acquisition_time_ = context_.GetLoop().GetTime();
     for (const uint32_t index : std::exchange(full_segments_, {})) pipeline_.WithdrawWrites(index);
   }
   // Parts of the unfinished writes may be durable below a pending cut, so the rest goes there too.
@@ -133,6 +143,61 @@ void DiskSession::SetGeneration(Generation generation) {
   for (Segment& segment : segments_) segment.SetGeneration(generation, layer);
   if (generation != 0) pipeline_.BeginGeneration(layer);
   UpdateFlattener();
+}
+
+void DiskSession::UpdateExclusiveGeneration(Generation skipped_count) {
+  // A gateway that was paused or cut off can miss a whole attachment of another one.
+  may_have_been_shared_ |=
+      view_.is_shared() || (skipped_count != 0 && skipped_count != kUnseenChangeCount - 1);
+  if (!may_have_been_shared_) return;
+  const bool is_owner = view_.owner_instance() == instance_id_;
+  if (is_owner ? view_.ownership_period_start() > last_generation_
+               : last_generation_ == ended_generation_) {
+    for (Segment& segment : segments_) {
+      segment.SetExclusiveGeneration(is_owner ? view_.ownership_period_start()
+                                              : view_.generation() + 1);
+    }
+  }
+  if (is_owner) may_have_been_shared_ = view_.is_shared();
+}
+
+bool DiskSession::RequestExclusiveAccess() {
+  const Time now = context_.GetLoop().GetTime();
+  if (may_have_been_shared_ && generation_ == 0) {
+    access_request_deadline_ = now + kOwnerRetryInterval;
+    // The view that grants the disk may already request its release.
+    HoldForNegotiation();
+    UpdateOwnership();
+    return false;
+  }
+  bool is_complete = true;
+  std::optional<Time> last_handover_time;
+  for (const Segment& segment : segments_) {
+    const Time time = segment.GetExclusiveTime();
+    if (time == Time::max()) {
+      is_complete = false;
+    } else {
+      last_handover_time = std::max(last_handover_time.value_or(time), time);
+    }
+  }
+  // The remaining segments are unavailable. A write to one of them will close its connection.
+  const bool is_ready =
+      is_complete || (last_handover_time && now > *last_handover_time + kSegmentHandoverTimeout);
+  if (!view_.is_shared()) return is_ready;
+  // A series of negotiations must not starve the gateway that has asked for the disk.
+  const bool may_postpone_release =
+      is_ready ? std::exchange(negotiated_generation_, generation_) != generation_
+               : last_handover_time || now < acquisition_time_ + kStallTime;
+  if (may_postpone_release || !view_.release_requested()) HoldForNegotiation();
+  return is_ready;
+}
+
+void DiskSession::HoldForNegotiation() {
+  hold_timer_.Start(kNegotiationHoldTime, [this] {
+    UpdateReleasePostponement();
+    UpdateOwnership();
+  });
+  UpdateReleasePostponement();
 }
 
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
@@ -160,6 +225,9 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const auto is_still_attached = [&](Layer layer) {
     return HasExport(layer) && FindAttachmentId(view, layer) == FindAttachmentId(old_view, layer);
   };
+  UpdateExclusiveGeneration(is_still_attached(0) && view.generation() > old_view.generation()
+                                ? view.generation() - old_view.generation() - 1
+                                : 0);
   awaits_first_owner_ =
       view.owner_instance() == 0 && (awaits_first_owner_ || !is_still_attached(0));
   if (!is_still_attached(0)) {
@@ -200,9 +268,11 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
 }
 
 void DiskSession::UpdateReleasePostponement() {
-  is_release_postponed_ = view_.release_requested() && !view_.is_shared() && generation_ != 0 &&
-                          generation_ != detached_generation_ &&
-                          HasRequestBefore(context_.GetLoop().GetTime() - kNeedlessReleaseTimeout);
+  is_release_postponed_ =
+      view_.release_requested() && generation_ != 0 && generation_ != detached_generation_ &&
+      (view_.is_shared()
+           ? IsHeldForNegotiation()
+           : HasRequestBefore(context_.GetLoop().GetTime() - kNeedlessReleaseTimeout));
   if (!is_release_postponed_) return;
   for (Request* request : std::exchange(deferred_, {})) pipeline_.Submit(*request);
 }
@@ -225,7 +295,8 @@ void DiskSession::UpdateOwnership() {
 std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     if (IsSharedVhostUserDisk(view_)) return std::nullopt;
-    const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
+    const bool has_work = !deferred_.empty() || !pipeline_.IsIdle() ||
+                          context_.GetLoop().GetTime() < access_request_deadline_;
     // An idle gateway must not end the ownership period of one that has unfinished writes.
     const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
                          (view_.owner_instance() == 0 &&
@@ -242,7 +313,10 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     return pb::OwnerRequest::RELEASE;
   }
   if (view_.has_pending_snapshot()) return group_cut_.ChooseAction(view_);
-  if (!view_.release_requested() || (generation_ != 0 && !pipeline_.IsIdle())) return std::nullopt;
+  if (!view_.release_requested() || flattener_.IsRunning() || IsHeldForNegotiation() ||
+      (generation_ != 0 && !pipeline_.IsIdle())) {
+    return std::nullopt;
+  }
   SetGeneration(0);
   return pb::OwnerRequest::RELEASE;
 }
@@ -255,15 +329,17 @@ pb::Request DiskSession::BuildOwnerRequest(pb::OwnerRequest::Action action,
   message.set_disk(id_);
   message.set_generation(generation);
   message.set_head_layer(view_.head_layer());
-  if (action == pb::OwnerRequest::RELEASE) {
-    std::vector<StoredWatermark> acknowledged(segments_.size());
-    for (size_t index = 0; index < segments_.size(); ++index) {
-      acknowledged[index].Store(segments_[index].GetLastAcknowledged());
-    }
-    EncodeWatermarks(id_, acknowledged, /*is_final=*/generation_ == 0,
-                     *message.mutable_watermarks());
-  }
+  if (action == pb::OwnerRequest::RELEASE) AddWatermarks(*message.mutable_watermarks());
   return request;
+}
+
+void DiskSession::AddWatermarks(
+    google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) const {
+  std::vector<StoredWatermark> acknowledged(segments_.size());
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    acknowledged[index].Store(segments_[index].GetLastAcknowledged());
+  }
+  EncodeWatermarks(id_, acknowledged, /*is_final=*/generation_ == 0, messages);
 }
 
 // The outcome arrives as a new view, which cancels this task.

@@ -38,6 +38,8 @@ class DiskSession {
     if (limiter_.TryAdmit(request)) SubmitAdmitted(request);
   }
   bool IsThrottled() const { return !limiter_.IsEmpty(); }
+  // See Disk::RequestExclusiveAccess.
+  bool RequestExclusiveAccess();
   // See Disk::DescribeWait.
   std::string DescribeWait(uint64_t offset) const;
   // Reports a stalled request and recent errors.
@@ -59,6 +61,8 @@ class DiskSession {
   }
   bool HasReadOfClone() const { return clone_reader_.HasReadOfClone(); }
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
+  // Adds the last version that this session has acknowledged in each segment that it has owned.
+  void AddWatermarks(google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) const;
 
   // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.
   void SaveState(pb::SavedSession& saved) const;
@@ -76,12 +80,24 @@ class DiskSession {
   void SubmitAdmitted(Request& request);
   bool HasExport(Layer snapshot_layer) const;
   bool IsAdmitting() const {
-    return generation_ != 0 && (!view_.release_requested() || is_release_postponed_);
+    // A restored session has `is_release_postponed_`, but no hold.
+    return generation_ != 0 &&
+           (!view_.release_requested() ||
+            (is_release_postponed_ && (!view_.is_shared() || IsHeldForNegotiation())));
   }
-  // Admits requests while one is stuck and the gateway that asked for the disk has been detached.
+  bool IsHeldForNegotiation() const {
+    return hold_timer_.IsPending() && generation_ != 0 && view_.is_shared();
+  }
+  // Postpones a release, so that a negotiation can end and its client's first write can arrive.
+  void HoldForNegotiation();
+  // Admits requests during that hold, and while one is stuck and the gateway that asked for the
+  // disk has been detached.
   void UpdateReleasePostponement();
   void SetGeneration(Generation generation);
-  void UpdateFlattener() { flattener_.Update(view_, view_.release_requested() ? 0 : generation_); }
+  // Tells the segments if another gateway may have served a client of this attachment.
+  // `skipped_count` generations lie between `view_` and the previous view of the attachment.
+  void UpdateExclusiveGeneration(Generation skipped_count);
+  void UpdateFlattener() { flattener_.Update(view_, generation_); }
   void ResolveAllWrites();
   void ReleaseIfWriteIsBlocked();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
@@ -137,6 +153,15 @@ class DiskSession {
   bool is_release_postponed_ = false;
   // The disk has had no owner since this attachment began.
   bool awaits_first_owner_ = false;
+  // Another gateway may have had the disk attached since this one last owned it alone.
+  bool may_have_been_shared_ = false;
+  // Until this time, RequestExclusiveAccess acquires the disk as a request does.
+  Time access_request_deadline_;
+  // When `last_generation_` began.
+  Time acquisition_time_;
+  // The last generation in which RequestExclusiveAccess has returned true.
+  Generation negotiated_generation_ = 0;
+  Timer hold_timer_{context_.GetLoop()};
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;

@@ -73,6 +73,10 @@ CallResult ExportTable::HoldEndpoint(const std::string& name) {
   // An endpoint that the gateway cannot serve has no client.
   if (!result.ok() && exports_.contains(name))
     result.emplace().mutable_endpoint()->set_lists_clients(true);
+  if (result.ok() && result->endpoint().clients().empty() && list_recorded_clients_) {
+    for (const pb::ConnectedClient& client : list_recorded_clients_(name))
+      *result->mutable_endpoint()->add_clients() = client;
+  }
   if (result.ok() && result->endpoint().clients().empty()) held_names_.insert(name);
   return result;
 }

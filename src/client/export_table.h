@@ -28,6 +28,9 @@ class ExportTable {
   void SetEndpointCallback(Client::EndpointCallback describe_endpoint) {
     describe_endpoint_ = std::move(describe_endpoint);
   }
+  void SetRecordedClientsCallback(Client::RecordedClientsCallback list_clients) {
+    list_recorded_clients_ = std::move(list_clients);
+  }
   void SetServingCallback(Client::ServingCallback check_serving) {
     check_serving_ = std::move(check_serving);
   }
@@ -44,6 +47,7 @@ class ExportTable {
   CallResult DescribeEndpoint(const std::string& name);
   // See Request.hold_endpoint.
   CallResult HoldEndpoint(const std::string& name);
+  void RestoreHold(const std::string& name) { held_names_.insert(name); }
   void ReleaseEndpoint(const std::string& name) { held_names_.erase(name); }
   void ReleaseAllEndpoints() { held_names_.clear(); }
   const std::set<std::string>& GetHeldNames() const { return held_names_; }
@@ -54,6 +58,7 @@ class ExportTable {
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::set<std::string> held_names_;
   Client::EndpointCallback describe_endpoint_;
+  Client::RecordedClientsCallback list_recorded_clients_;
   Client::ServingCallback check_serving_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
 };

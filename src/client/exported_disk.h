@@ -25,6 +25,9 @@ class ExportedDisk final : public Disk {
   uint64_t GetSize() const override { return size_; }
   bool IsReadOnly() const override { return snapshot_layer_ != 0; }
   bool IsThrottled() const override { return session_ != nullptr && session_->IsThrottled(); }
+  bool RequestExclusiveAccess() override {
+    return session_ == nullptr || IsReadOnly() || session_->RequestExclusiveAccess();
+  }
   std::string DescribeWait(uint64_t offset) const override {
     return session_ == nullptr ? "waits for the detachment" : session_->DescribeWait(offset);
   }

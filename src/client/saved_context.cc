@@ -16,18 +16,20 @@ std::vector<std::string> ListConnectedServers(const ClientContext& context) {
 Status ConnectToServers(ClientContext& context, const std::vector<std::string>& addresses) {
   Status status;
   size_t failure_count = 0;
+  bool was_refused = false;
   for (const std::string& address : addresses) {
     ServerLink& link = context.GetLink(address);
     if (link.IsFailing()) {
       ++failure_count;
+      was_refused |= link.WasRefusedByServer();
     } else if (link.GetAnswerTime() == Time::min()) {
       link.SendPing();
       status = absl::UnavailableError("a connection is being opened");
     }
   }
-  if (failure_count == 0 || failure_count < addresses.size()) return status;
+  if (!was_refused || failure_count < addresses.size()) return status;
   return absl::FailedPreconditionError(
-      "no storage server accepts this process; check its credential and its network access");
+      "no storage server accepts this process; check its credential");
 }
 
 void SaveContext(ClientContext& context, pb::SavedClient& saved) {

@@ -26,12 +26,14 @@ RequestError RestoreError(const pb::SavedSession::RequestError& saved) {
 void WriteSet::SaveState(pb::SavedSegment& saved) const {
   EncodeInto(view_, *saved.mutable_view());
   saved.set_handover_time(SaveTime(handover_time_));
+  saved.set_exclusive_generation(exclusive_generation_);
+  saved.set_exclusive_time(SaveTime(exclusive_time_));
   saved.set_seal_epoch(seal_epoch_);
   saved.set_watermark(watermark_);
   saved.set_is_view_accepted(IsViewAccepted());
   if (!members_.empty()) {
-    saved.set_lease_expiry(
-        SaveTime(std::ranges::min_element(members_, {}, &Member::lease_expiry)->lease_expiry));
+    const Time expiry = std::ranges::min_element(members_, {}, &Member::lease_expiry)->lease_expiry;
+    if (expiry > GetVoidLeaseEnd()) saved.set_lease_expiry(SaveTime(expiry));
   }
   EncodeInto(last_acknowledged_, *saved.mutable_last_acknowledged());
 }
@@ -39,6 +41,8 @@ void WriteSet::SaveState(pb::SavedSegment& saved) const {
 void WriteSet::RestoreState(const pb::SavedSegment& saved) {
   SetView(Decode(saved.view()));
   handover_time_ = RestoreTime(saved.handover_time());
+  exclusive_generation_ = saved.exclusive_generation();
+  exclusive_time_ = RestoreTime(saved.exclusive_time());
   seal_epoch_ = saved.seal_epoch();
   watermark_ = saved.watermark();
   last_acknowledged_ = Decode(saved.last_acknowledged());
@@ -86,6 +90,7 @@ void DiskSession::SaveState(pb::SavedSession& saved) const {
   saved.set_is_cut_from_storage(is_cut_from_storage_);
   saved.set_is_release_postponed(is_release_postponed_);
   saved.set_awaits_first_owner(awaits_first_owner_);
+  saved.set_may_have_been_shared(may_have_been_shared_);
   const DiskStatistics& statistics = context_.GetStatistics().at(id_);
   if (statistics.space_error) SaveError(*statistics.space_error, *saved.mutable_space_error());
   if (statistics.other_error) SaveError(*statistics.other_error, *saved.mutable_other_error());
@@ -115,6 +120,7 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
   is_cut_from_storage_ = saved.is_cut_from_storage();
   is_release_postponed_ = saved.is_release_postponed();
   awaits_first_owner_ = saved.awaits_first_owner();
+  may_have_been_shared_ = saved.may_have_been_shared() || view_.is_shared();
   DiskStatistics& statistics = context_.GetStatistics().at(id_);
   if (saved.has_space_error()) statistics.space_error = RestoreError(saved.space_error());
   if (saved.has_other_error()) statistics.other_error = RestoreError(saved.other_error());
@@ -127,6 +133,15 @@ bool DiskSession::HasRestoredRequests() const {
 
 void DiskSession::ResumeRestoredRequests() {
   resume_time_ = context_.GetLoop().GetTime();
+  // The predecessor may have had no array in host memory. It no longer acknowledges writes.
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    const Version watermark = segments_[index].GetLastAcknowledged();
+    const SegmentConfig& config = segments_[index].GetView().config;
+    if (watermarks_[index].Load() < watermark) {
+      watermarks_[index].Store(watermark,
+                               config.generation == watermark.generation ? config.base : Version());
+    }
+  }
   UpdateChainShares();
   pipeline_.RepeatReservations();
   for (Segment& segment : segments_) segment.ResumeSending();

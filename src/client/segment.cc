@@ -142,7 +142,9 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
         member->condition->reported_number = reply.tag.sequence;
       }
       // A reply that arrives after the lease it grants has ended needs another attempt too.
-      return RetryUnless(member->lease_expiry > context_.GetLoop().GetTime() && grants_lease);
+      return RetryUnless(member->lease_expiry >
+                             std::max(context_.GetLoop().GetTime(), write_set_.GetVoidLeaseEnd()) &&
+                         grants_lease);
   }
 }
 

@@ -25,6 +25,10 @@ class Segment {
   // Adds the segment to `owned` if this client has owned it; with its write set while it is active.
   void ReportOwnership(pb::OwnedSegments& owned);
   Time GetHandoverTime() const { return write_set_.GetHandoverTime(); }
+  void SetExclusiveGeneration(Generation generation) {
+    write_set_.SetExclusiveGeneration(generation);
+  }
+  Time GetExclusiveTime() const { return write_set_.GetExclusiveTime(); }
 
   // If it is not 0, a read or write should have at most this many blocks.
   uint32_t GetBlockLimit() const { return write_set_.GetBlockLimit(); }
@@ -57,6 +61,7 @@ class Segment {
 
   // Renews the leases that end within `margin`.
   bool HasLease() const { return write_set_.HasLease(); }
+  void VoidLease() { write_set_.VoidLease(); }
   void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
   // Sends each member this client's present SpaceReservation, ahead of any later write.
   void SendReservations();

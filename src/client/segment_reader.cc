@@ -233,7 +233,10 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
                        [](const PendingRead& each, uint64_t id) { return each.id < id; });
   // The slower answer to a hedged read may already include a later write, and is discarded.
   if (pending == reads_.end() || pending->id != reply.tag.sequence) return true;
-  if (reply.result == IoResult::kOk && IsReplyWhole(pending->read, payload)) {
+  // The read is repeated if it may have been sent under a void lease.
+  const bool is_leased =
+      reply.tag.GetSendTime() > write_set_.GetVoidLeaseEnd() || MayRead(*pending);
+  if (reply.result == IoResult::kOk && is_leased && IsReplyWhole(pending->read, payload)) {
     context_.GetHedgePolicy().RecordRead(context_.GetLoop().GetEventTime() - pending->send_time);
     Finish(pending, absl::OkStatus(), payload);
     return true;

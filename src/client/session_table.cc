@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -11,6 +12,18 @@ namespace petal {
 namespace {
 
 constexpr int kRenewedDisksPerStep = 8;
+
+// A session that no longer concerns this gateway has a default view.
+bool HasEnded(const DiskSession& session) {
+  return session.GetView().id() == 0 && !session.HasRequests() && !session.HasReadOfClone();
+}
+
+pb::Request BuildWatermarkReport(uint64_t instance, const DiskSession& session) {
+  pb::Request request;
+  request.mutable_earlier_watermarks()->set_instance(instance);
+  session.AddWatermarks(*request.mutable_earlier_watermarks()->mutable_watermarks());
+  return request;
+}
 
 }  // namespace
 
@@ -106,17 +119,33 @@ Task<> SessionTable::RenewLeases() {
 Task<> SessionTable::RunPeriodicWork() {
   while (true) {
     co_await RenewLeases();
-    // A session that no longer concerns this gateway has a default view.
-    std::erase_if(sessions_, [this](const auto& entry) {
-      if (entry.second.GetView().id() != 0 || entry.second.HasRequests() ||
-          entry.second.HasReadOfClone())
-        return false;
-      if (options_.watermark_store)
-        options_.watermark_store->RemoveArray(options_.instance_id, entry.first);
-      return true;
-    });
-    std::erase_if(context_.GetStatistics(),
-                  [this](const auto& entry) { return !sessions_.contains(entry.first); });
+    if (removal_task_.GetTaskCount() == 0) removal_task_.Spawn(RemoveEndedSessions());
+  }
+}
+
+// A deposed owner's report may have reached no leader, so the watermarks are reported once more.
+Task<> SessionTable::RemoveEndedSessions() {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    // Only this task erases sessions.
+    const auto current = entry++;
+    const DiskId id = current->first;
+    DiskSession& session = current->second;
+    if (!HasEnded(session)) continue;
+    const pb::Request report = BuildWatermarkReport(options_.instance_id, session);
+    if (options_.watermark_store && !report.earlier_watermarks().watermarks().empty()) {
+      const std::shared_ptr<Channel> channel = leader_.GetChannel();
+      if (!channel) continue;
+      const CallResult result = co_await channel->Call(report, leader_.GetCallTimeout());
+      const pb::Request latest = BuildWatermarkReport(options_.instance_id, session);
+      if (!result.ok() || !HasEnded(session) ||
+          latest.SerializeAsString() != report.SerializeAsString()) {
+        continue;
+      }
+    }
+    sessions_.erase(current);
+    context_.GetStatistics().erase(id);
+    if (options_.watermark_store)
+      options_.watermark_store->RetireArray(options_.instance_id, id, last_update_.installation_id);
   }
 }
 
@@ -132,12 +161,23 @@ Segment* SessionTable::FindSegment(SegmentId id) {
   return session == sessions_.end() ? nullptr : session->second.FindSegment(id.index);
 }
 
-pb::Response SessionTable::ListOwnedSegments() {
+pb::Response SessionTable::ListOwnedSegments(const pb::ListOwnedSegments& page) {
   pb::Response response;
-  for (auto& [id, session] : sessions_) {
+  for (auto entry = sessions_.lower_bound(page.first_disk()); entry != sessions_.end(); ++entry) {
+    auto& [id, session] = *entry;
+    if (page.max_segment_count() != 0 &&
+        std::cmp_greater_equal(response.owned_segments().segments_size(),
+                               page.max_segment_count())) {
+      response.set_next_owned_disk(id);
+      break;
+    }
     for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
       session.FindSegment(index)->ReportOwnership(*response.mutable_owned_segments());
     }
+  }
+  if (options_.watermark_store && page.first_disk() == 0) {
+    options_.watermark_store->AddRetainedWatermarks(options_.shard_index, options_.shard_count,
+                                                    response);
   }
   return response;
 }
@@ -182,6 +222,13 @@ void SessionTable::SendGrant(const SegmentView& view, StoreId store, const std::
   if (grant.empty() || entry == nullptr) return;
   if (const auto& channel = context_.GetLink(view.GetAddress(*entry)).GetChannel()) {
     channel->SendFrame(FrameType::kRequest, AsBytes(grant));
+  }
+}
+
+void SessionTable::VoidLeases() {
+  for (auto& [id, session] : sessions_) {
+    for (uint32_t index = 0; index < session.GetSegmentCount(); ++index)
+      session.FindSegment(index)->VoidLease();
   }
 }
 

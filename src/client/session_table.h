@@ -18,8 +18,9 @@ using DiskViews = std::map<DiskId, const pb::DiskView*>;
 // views, seals and replies for their segments.
 class SessionTable {
  public:
-  SessionTable(ClientContext& context, LeaderLink& leader, const ClientOptions& options)
-      : context_(context), leader_(leader), options_(options) {}
+  SessionTable(ClientContext& context, LeaderLink& leader, const ClientOptions& options,
+               const UpdatePosition& last_update)
+      : context_(context), leader_(leader), options_(options), last_update_(last_update) {}
 
   void StartPeriodicWork() { tasks_.Spawn(RunPeriodicWork()); }
 
@@ -37,18 +38,21 @@ class SessionTable {
   // The result points into `update`. Call it after ApplySegmentViews.
   DiskViews ListChangedViews(const pb::MapUpdate& update) const;
 
-  pb::Response ListOwnedSegments();
+  pb::Response ListOwnedSegments(const pb::ListOwnedSegments& page);
   pb::Response SealSegments(const pb::Seal& seal);
 
   void HandleReply(const IoReply& reply, ByteSpan payload);
   // See SecondServerWatch::Delegate.
   void CompleteHeldWrites();
+  // Makes reads wait for new leases.
+  void VoidLeases();
 
  private:
   WatermarkArray CreateWatermarks(DiskId disk, uint32_t segment_count);
   void CheckSegmentCount(DiskId id, uint32_t segment_count);
   Task<> RenewLeases();
   Task<> RunPeriodicWork();
+  Task<> RemoveEndedSessions();
   void ApplySegmentView(const SegmentView& view);
   Segment* FindSegment(SegmentId id);
   std::optional<Version> SealSegment(const SegmentView& view, Epoch seal_epoch);
@@ -58,10 +62,12 @@ class SessionTable {
   ClientContext& context_;
   LeaderLink& leader_;
   const ClientOptions& options_;
+  const UpdatePosition& last_update_;
   Epoch highest_epoch_ = 0;
   std::map<DiskId, DiskSession> sessions_;
   // They are not served, because their sessions have the geometry of another disk.
   std::set<DiskId> mismatched_disks_;
+  TaskScope removal_task_;
   TaskScope tasks_;
 };
 

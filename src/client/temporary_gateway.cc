@@ -13,14 +13,26 @@ TemporaryGateway::TemporaryGateway(EventLoop& loop, Network& network, ClientOpti
   client_ = Client::Start(loop, network, options_);
 }
 
-Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
-                                                                   std::string name,
-                                                                   bool is_for_restore) {
-  // A credential that may attach nothing cannot register either, which would take the timeout.
+Task<Status> TemporaryGateway::CheckMayAttach(AdminClient& admin) {
   pb::AdminRequest request;
   request.mutable_attach_disk();
   const StatusOr<pb::AdminResponse> probe = co_await admin.Call(request, timeout_);
-  if (!probe.ok() && !absl::IsInvalidArgument(probe.status())) co_return probe.status();
+  co_return absl::IsInvalidArgument(probe.status()) ? absl::OkStatus() : probe.status();
+}
+
+Task<> TemporaryGateway::WatchCredential(AdminClient& admin,
+                                         std::function<void(Status)> on_refused) {
+  while (true) {
+    co_await Sleep(loop_, 2s);
+    const Status status = co_await CheckMayAttach(admin);
+    if (absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status))
+      co_return on_refused(status);
+  }
+}
+
+Task<Status> TemporaryGateway::WaitForRegistration(AdminClient& admin) {
+  // A credential that may attach nothing cannot register either, which would take the timeout.
+  PETAL_CO_RETURN_IF_ERROR(co_await CheckMayAttach(admin));
   Future<bool> ready(loop_);
   ready.SetAfter(timeout_, false);
   client_->WaitUntilReady([set_ready = ready.GetSetter()] { set_ready(true); });
@@ -29,6 +41,14 @@ Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& 
     co_return absl::DeadlineExceededError(fmt::format(
         "gateway {} could not register within --timeout; check `petal status`", options_.name));
   }
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
+                                                                   std::string name,
+                                                                   bool is_for_restore) {
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForRegistration(admin));
+  pb::AdminRequest request;
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(options_.name);
   request.mutable_attach_disk()->set_is_for_restore(is_for_restore);

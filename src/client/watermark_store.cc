@@ -1,5 +1,7 @@
 #include "client/watermark_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/conversions.h"
@@ -11,6 +13,61 @@ namespace {
 constexpr size_t kMaxCallCount = 32;
 
 }  // namespace
+
+void WatermarkStore::RetireArray(uint64_t instance, DiskId disk, uint64_t installation_id) {
+  const std::lock_guard lock(retention_mutex_);
+  const std::vector<Version> versions = RemoveArray(instance, disk);
+  if (installation_id == 0 || versions.empty() || std::ranges::max(versions) == Version()) return;
+  const ArrayInfo added{installation_id, disk | kRetainedFlag,
+                        static_cast<uint32_t>(versions.size())};
+  EvictRetainedArrays(added);
+  const StatusOr<WatermarkArray> array =
+      CreateArray(added.instance, added.disk, added.segment_count);
+  if (!array.ok()) {
+    return spdlog::error("the watermarks of disk {} are not retained: {}", disk,
+                         GetMessage(array.status()));
+  }
+  const std::span retained(array->get(), versions.size());
+  for (size_t index = 0; index < versions.size(); ++index)
+    retained[index].Store(std::max(retained[index].Load(), versions[index]));
+}
+
+void WatermarkStore::EvictRetainedArrays(const ArrayInfo& added) {
+  size_t segment_count = added.segment_count;
+  const std::vector<ArrayInfo> arrays = ListArrays();
+  for (auto array = arrays.rbegin(); array != arrays.rend(); ++array) {
+    if (!IsRetained(array->disk)) continue;
+    if (array->instance == added.instance) {
+      if (array->disk == added.disk) continue;
+      segment_count += array->segment_count;
+      if (segment_count <= kMaxRetainedSegmentCount) continue;
+    }
+    RemoveArray(array->instance, array->disk);
+  }
+}
+
+void WatermarkStore::AddRetainedWatermarks(uint32_t shard_index, uint32_t shard_count,
+                                           pb::Response& response) {
+  const std::lock_guard lock(retention_mutex_);
+  for (const ArrayInfo& info : ListArrays()) {
+    const DiskId disk = info.disk & ~kRetainedFlag;
+    if (!IsRetained(info.disk) || disk % shard_count != shard_index) continue;
+    const StatusOr<WatermarkArray> array =
+        CreateArray(info.instance, info.disk, info.segment_count);
+    if (!array.ok()) continue;
+    pb::EarlierWatermarks& report = *response.add_retained_watermarks();
+    report.set_instance(info.instance);
+    EncodeWatermarks(disk, {array->get(), info.segment_count}, /*is_final=*/false,
+                     *report.mutable_watermarks());
+  }
+}
+
+std::vector<Version> ListDurableVersions(std::span<const StoredWatermark> stored) {
+  std::vector<Version> versions;
+  for (const StoredWatermark& entry : stored)
+    versions.push_back(entry.Load().sequence != 0 ? entry.Load() : entry.LoadBase());
+  return versions;
+}
 
 void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool is_final,
                       google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) {
@@ -26,8 +83,8 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
   }
 }
 
-Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
-                                     std::vector<pb::EarlierWatermarks>& reports) {
+Task<Status> ReportEarlierWatermarks(Channel& leader,
+                                     const std::vector<pb::EarlierWatermarks>& reports) {
   // `metadata recover` reads each report and refuses it, so a refusal does not end the loop.
   Status status;
   for (size_t end_index = reports.size(); end_index != 0;) {
@@ -39,14 +96,10 @@ Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
     }
     for (Future<CallResult>& call : calls) {
       const CallResult result = co_await call;
-      const auto report = reports.begin() + static_cast<ptrdiff_t>(--end_index);
+      --end_index;
       status.Update(result.status());
-      if (result.ok()) {
-        store.RemoveArray(report->instance(), report->watermarks(0).segment().disk());
-        reports.erase(report);
-      } else if (!leader.IsOpen() || absl::IsDeadlineExceeded(result.status())) {
+      if (!result.ok() && (!leader.IsOpen() || absl::IsDeadlineExceeded(result.status())))
         co_return status;
-      }
     }
   }
   co_return status;

@@ -9,11 +9,18 @@ namespace petal {
 // The leader waits a whole period on its own clock, which may run at another rate.
 Duration WriteSet::GetLeasePeriod() const { return context_.GetTiming().read_lease * 9 / 10; }
 
+void WriteSet::SetExclusiveGeneration(Generation generation) {
+  exclusive_generation_ = generation;
+  exclusive_time_ = view_.config.generation >= generation ? handover_time_ : Time::max();
+}
+
 void WriteSet::SetView(const SegmentView& view) {
   const bool is_same_generation = view.config.generation == view_.config.generation;
   if (!is_same_generation) {
     watermark_ = 0;
     handover_time_ = context_.GetLoop().GetTime();
+    if (view.config.generation >= exclusive_generation_)
+      exclusive_time_ = std::min(exclusive_time_, handover_time_);
   }
   const auto old_members = std::exchange(members_, {});
   // Every takeover waits for the lease of the old view, so reads need not wait for new members.
@@ -93,15 +100,18 @@ bool WriteSet::AdmitAcknowledgement() const {
   return server == nullptr || context_.GetSecondServerWatch().AdmitSoleCopy(*server);
 }
 
+void WriteSet::VoidLease() { void_lease_end_ = context_.GetLoop().GetTime() + GetLeasePeriod(); }
+
 bool WriteSet::HasLease() const {
-  const Time now = context_.GetLoop().GetTime();
-  return IsActive() && std::all_of(members_.begin(), members_.end(),
-                                   [&](const Member& member) { return member.lease_expiry > now; });
+  const Time min_expiry = std::max(context_.GetLoop().GetTime(), GetVoidLeaseEnd());
+  return IsActive() && std::all_of(members_.begin(), members_.end(), [&](const Member& member) {
+           return member.lease_expiry > min_expiry;
+         });
 }
 
 bool WriteSet::RenewLease(Duration margin) {
   if (!IsOwned()) return true;
-  const Time deadline = context_.GetLoop().GetTime() + margin;
+  const Time deadline = std::max(context_.GetLoop().GetTime() + margin, GetVoidLeaseEnd());
   bool has_sent_all = true;
   for (Member& member : members_) {
     if (member.is_renewing || (member.has_accepted && member.lease_expiry > deadline)) continue;

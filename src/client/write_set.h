@@ -69,6 +69,10 @@ class WriteSet {
 
   // When the first view of the present generation arrived. No earlier owner has served since.
   Time GetHandoverTime() const { return handover_time_; }
+  // Another gateway may serve the segment in any generation below this one.
+  void SetExclusiveGeneration(Generation generation);
+  // No other gateway has served the segment since this time; Time::max() while one may do so.
+  Time GetExclusiveTime() const { return exclusive_time_; }
 
   // Completes no write and starts no read until the view's epoch is above `epoch`.
   void Seal(Epoch epoch) { seal_epoch_ = std::max(seal_epoch_, epoch); }
@@ -109,6 +113,10 @@ class WriteSet {
   bool IsViewAccepted() const { return std::ranges::all_of(members_, &Member::has_accepted); }
   // No other gateway can have written while this holds.
   bool HasLease() const;
+  // Voids every grant that has been requested so far.
+  void VoidLease();
+  // The latest expiry of such a grant.
+  Time GetVoidLeaseEnd() const { return void_lease_end_; }
   // Contacts the members that have not accepted the epoch or whose lease ends within `margin`.
   // Returns false if a link is down.
   bool RenewLease(Duration margin);
@@ -139,9 +147,12 @@ class WriteSet {
   const std::string* FindSoleServer() const;
 
   ClientContext& context_;
+  Time void_lease_end_ = Time::min();
   SegmentView view_;
   Generation generation_ = 0;
   Time handover_time_;
+  Generation exclusive_generation_ = 0;
+  Time exclusive_time_;
   Epoch seal_epoch_ = 0;
   uint64_t watermark_ = 0;
   Version last_acknowledged_;

@@ -134,9 +134,8 @@ std::jthread ServeMetrics(const std::string& address, const std::list<ServiceThr
   return *std::move(server);
 }
 
-// Returns true once a successor has taken over, and false once one of `stop_signals` is pending.
-bool WaitForSuccessor(ProcessHandover& handover, const sigset_t& stop_signals) {
-  const FileDescriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
+// Returns true once a successor has taken over, and false once the signalfd `signals` is readable.
+bool WaitForSuccessor(ProcessHandover& handover, const FileDescriptor& signals) {
   std::array<pollfd, 2> requests = {
       {{signals.Get(), POLLIN}, {handover.GetListener().Get(), POLLIN}}};
   while (signals.IsOpen() && TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0 &&
@@ -183,9 +182,10 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   Status status;
   for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const FileDescriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
 
   if (status.ok() && services.handover) {
-    status = services.handover->Start();
+    status = services.handover->Start(signals);
     if (is_successor && !status.ok()) ExitAfterHandover(log, status);
     // A successor is serving by now, and must not stop for this error.
     const Status lock_status = is_successor ? lock_pid_file() : absl::OkStatus();
@@ -203,7 +203,7 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
       // The process that waited for this notification may have exited.
       WriteAll(FileDescriptor(options.ready_descriptor), "--ready-fd", "\n").IgnoreError();
     }
-    if (services.handover && WaitForSuccessor(*services.handover, stop_signals))
+    if (services.handover && WaitForSuccessor(*services.handover, signals))
       ExitAfterHandover(log, status);
     sigwait(&stop_signals, &signal_number);
     spdlog::info("stopping on {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");

@@ -38,8 +38,9 @@ class ProcessHandover {
   virtual bool IsSuccessor() const = 0;
 
   // Call it once the services have started. In a successor, it returns when the previous process
-  // has exited; after an error, that successor must exit without destroying its services.
-  virtual Status Start() = 0;
+  // has exited; after an error, that successor must exit without destroying its services. It fails
+  // if `stop_signals` becomes readable before the previous process has committed the handover.
+  virtual Status Start(const FileDescriptor& stop_signals) = 0;
 
   // Call ServeSuccessor when it is readable.
   virtual const FileDescriptor& GetListener() const = 0;

@@ -51,11 +51,6 @@ Status AddDevicePath(const std::filesystem::path& path, const Status& status) {
   return {status.code(), fmt::format("device {}: {}", path.string(), message)};
 }
 
-bool IsRegularFile(const std::filesystem::path& path) {
-  std::error_code error;
-  return std::filesystem::is_regular_file(path, error);
-}
-
 // As BlockStore::Open, but fails with Unavailable after any I/O error, because the content of the
 // device is then unknown. NotFound means that formatting destroys nothing.
 Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
@@ -65,7 +60,7 @@ Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
   if (!store.ok() && !device.GetFirstError().ok()) {
     co_return absl::UnavailableError(device.GetFirstError().message());
   }
-  if (!absl::IsNotFound(store.status()) || pending.is_new_file || !IsRegularFile(path))
+  if (!absl::IsNotFound(store.status()) || pending.is_new_file || !pending.is_regular_file)
     co_return store;
   // An interrupted format has written only the blocks before the log.
   pending.is_timeout_suspended = true;
@@ -90,7 +85,7 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
         path.string(), GetMessage(store.status())));
   }
   if (!absl::IsNotFound(store.status())) co_return store;
-  if (!IsRegularFile(path)) {
+  if (!pending.is_regular_file) {
     co_return absl::FailedPreconditionError(
         fmt::format("device {0} is not formatted; run 'petal storage format {0}'", path.string()));
   }
@@ -101,6 +96,13 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
 Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path,
                         BlockStoreOptions options) {
   pending.result = co_await OpenOrFormatStore(loop, pending, path, options);
+  if (pending.failure.ok()) co_return;
+  // The server has continued without this device, whose lock would refuse `server add-device`.
+  do {
+    co_await Sleep(loop, kOpenPollInterval);
+  } while (pending.device->HasPendingOperation());
+  pending.device.reset();
+  pending.result.reset();
 }
 
 // Decides whether this server may write to a store that it has read.
@@ -135,10 +137,11 @@ Status MakeSilenceError(Duration timeout) {
   return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
 }
 
-// Even open(2) can block on a hung device, so another thread tries it first. An earlier process
-// holds the device's lock for as long as one of its operations is in flight.
-Task<Status> ProbeDevice(EventLoop& loop, std::filesystem::path path, Duration timeout) {
-  auto result = StartBlockingCall(std::bind_front(WaitForDeviceLock, path.string(), timeout));
+// Even open(2) can block on a hung device, so another thread runs `function`.
+template <typename Function>
+Task<std::invoke_result_t<Function>> CallDevice(EventLoop& loop, Function function,
+                                                Duration timeout) {
+  auto result = StartBlockingCall(std::move(function));
   for (Duration silence{}; result.wait_for(kProbeWaitTime) != std::future_status::ready;
        silence += kOpenPollInterval) {
     if (silence >= timeout + kProbeGraceTime) co_return MakeSilenceError(timeout);
@@ -150,7 +153,10 @@ Task<Status> ProbeDevice(EventLoop& loop, std::filesystem::path path, Duration t
 Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const DeviceConfig& device,
                                                    const DeviceFileConfig& files, Duration timeout,
                                                    PendingStore& pending) {
-  const Status status = co_await ProbeDevice(loop, device.path, timeout);
+  // An earlier process holds the device's lock for as long as one of its operations is in flight.
+  auto probe =
+      CallDevice(loop, std::bind_front(WaitForDeviceLock, device.path.string(), timeout), timeout);
+  const Status status = co_await probe;
   if (absl::IsFailedPrecondition(status)) {
     co_return absl::UnavailableError(GetMessage(status) + "; if no process does, the device hangs");
   }
@@ -160,16 +166,21 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
   } else if (!status.ok()) {
     co_return status;
   }
-  StatusOr<std::unique_ptr<Device>> opened =
-      OpenUringDevice(loop, device.path, files.allocation == FileAllocation::kSparse);
+  auto opening = CallDevice(loop,
+                            std::bind_front(OpenDeviceFile, device.path.string(),
+                                            files.allocation == FileAllocation::kSparse, nullptr),
+                            timeout);
+  StatusOr<DeviceFile> opened = co_await opening;
   // The probe has read it, so it is read-only, as a worn-out drive is.
   if (absl::IsPermissionDenied(opened.status())) {
     co_return absl::UnavailableError(GetMessage(opened.status()) +
                                      ", unless the device is write-protected");
   }
+  PETAL_CO_RETURN_IF_ERROR(opened.status());
   // The kernel sets the size of a disk whose controller has failed to 0.
-  if (opened.ok() && (*opened)->GetSize() == 0) co_return absl::UnavailableError("its size is 0");
-  co_return std::move(opened);
+  if (opened->size == 0) co_return absl::UnavailableError("its size is 0");
+  pending.is_regular_file = opened->is_regular;
+  co_return MakeUringDevice(loop, *std::move(opened));
 }
 
 }  // namespace
@@ -219,6 +230,7 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     BlockStoreOptions options;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
+    options.defers_background_work = true;
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));
@@ -228,10 +240,12 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     StoreResult store = co_await WaitForStore(loop, pending, timeout, max_operation_time);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
+      HostCounter* const host_update = host_counters.GetCounter((*store)->GetUuid() + " update");
       co_return StorageDevice{device.label, *std::move(store), std::move(pending.device),
-                              closable_layer};
+                              closable_layer, host_update};
     }
     status = store.status();
+    closable_layer->RefuseOperations();
     if (pending.result.has_value()) pending.device.reset();
   }
   registry.AbandonOpen(device.label);
@@ -248,6 +262,8 @@ Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bo
     BlockStoreOptions read_only_options;
     read_only_options.admit_store = RefuseStore;
     PendingStore pending;
+    std::error_code error;
+    pending.is_regular_file = std::filesystem::is_regular_file(path, error);
     store = co_await OpenStore(loop, *device, path, pending, read_only_options);
     const bool is_store = absl::IsAlreadyExists(store.status()) ||
                           absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());

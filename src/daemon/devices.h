@@ -22,6 +22,7 @@ inline Duration GetOpenTimeout(const ClusterOptions& cluster) {
 struct PendingStore {
   // Why the device was left out.
   Status failure;
+  bool is_regular_file = false;
   // This process has created the device's file, which therefore needs no check for data.
   bool is_new_file = false;
   // The file is being scanned for data, or its store waits for the other devices.

@@ -11,6 +11,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <sstream>
 #include <utility>
@@ -22,6 +23,7 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxExitedInstanceCount = 16;
+constexpr char kInstancesFileName[] = "instances";
 
 // Returns a line that identifies this file in this boot. A file from another boot, or a copy of the
 // file, proves nothing: the processes that it lists may still run, on another machine or lock.
@@ -83,7 +85,7 @@ bool HasPrivateAncestor(const std::filesystem::path& path) {
 StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_directory,
                                            uint64_t instance_id) {
   PETAL_RETURN_IF_ERROR(CreateDirectories(runtime_directory));
-  const std::filesystem::path path = runtime_directory / "instances";
+  const std::filesystem::path path = runtime_directory / kInstancesFileName;
   InstanceLock lock;
   PETAL_ASSIGN_OR_RETURN(lock.file, OpenFile(path, O_RDWR | O_CREAT | O_APPEND));
   if (flock(lock.file.Get(), LOCK_EX | LOCK_NB) != 0) {
@@ -96,21 +98,39 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
   PETAL_ASSIGN_OR_RETURN(const std::string identity, GetLockIdentity(lock.file, path));
   PETAL_ASSIGN_OR_RETURN(const std::string old_content, ReadToEnd(lock.file, path));
   std::vector<uint64_t>& ids = lock.exited_instance_ids;
+  uint64_t registered_id = 0;
   if (old_content.starts_with(identity)) {
     std::istringstream lines(old_content.substr(identity.size()));
-    for (uint64_t id = 0; lines >> id;) ids.push_back(id);
+    for (uint64_t id = 0; lines >> id;) {
+      if (!ids.empty() && ids.back() == id) {
+        registered_id = id;
+      } else {
+        ids.push_back(id);
+      }
+    }
   }
   if (ids.size() > kMaxExitedInstanceCount)
     ids.erase(ids.begin(), ids.end() - kMaxExitedInstanceCount);
+  if (registered_id != 0 && std::ranges::count(ids, registered_id) == 0)
+    ids.insert(ids.begin(), registered_id);
 
   // The lock belongs to the inode, so the file is rewritten in place. A crash at this point loses
   // the list, which costs the next instance one lease wait.
   std::string content = identity;
-  for (const uint64_t id : ids) content += fmt::format("{}\n", id);
+  for (const uint64_t id : ids)
+    content += id == registered_id ? fmt::format("{0}\n{0}\n", id) : fmt::format("{}\n", id);
   content += fmt::format("{}\n", instance_id);
   if (ftruncate(lock.file.Get(), 0) != 0) return MakeFileError("truncate", path);
   PETAL_RETURN_IF_ERROR(WriteAll(lock.file, path, content));
   return lock;
+}
+
+// The mark is a repeated line, which earlier releases can read.
+Status MarkInstanceRegistered(const std::filesystem::path& runtime_directory,
+                              uint64_t instance_id) {
+  const std::filesystem::path path = runtime_directory / kInstancesFileName;
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY | O_APPEND));
+  return WriteAll(file, path, fmt::format("{}\n", instance_id));
 }
 
 StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory,

@@ -16,13 +16,17 @@ namespace petal {
 struct InstanceLock {
   // Must stay open until the gateway can no longer answer a request.
   FileDescriptor file;
-  // The latest holders of the same lock since the kernel booted, oldest first; at most 16.
+  // The latest holders of the same lock since the kernel booted, oldest first: the last 16, and
+  // the last registered one.
   std::vector<uint64_t> exited_instance_ids;
 };
 
 // Locks the file "instances" in `runtime_directory`, and adds `instance_id` to it.
 StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_directory,
                                            uint64_t instance_id);
+
+// Records in that file that a leader has registered `instance_id`, which holds the lock.
+Status MarkInstanceRegistered(const std::filesystem::path& runtime_directory, uint64_t instance_id);
 
 // Returns `name` in `runtime_directory`, an absolute path. If that is too long for a unix
 // socket, returns a path derived from it in a private directory under /tmp.

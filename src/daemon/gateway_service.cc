@@ -26,6 +26,9 @@ namespace {
 constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
 constexpr char kFinalWatermarksFileName[] = "final-watermarks";
+constexpr char kLastUpdateFileName[] = "last-update";
+// A copy of that file, which names the installation of the final watermarks after a reboot.
+constexpr char kFinalUpdateFileName[] = "final-update";
 
 // What the threads of one gateway daemon share. It outlives them.
 struct GatewayDaemon {
@@ -59,8 +62,9 @@ StatusOr<uint32_t> ChooseThreadCount(const GatewayConfig& config) {
 
 StatusOr<HostMemory> OpenHostMemory(const GatewayDaemon& daemon) {
   const int id = daemon.handover->IsSuccessor() ? daemon.handover->GetOffer().host_memory_id() : -1;
-  if (id >= 0) return HostMemory::Attach(id, HostWatermarks::kMemorySize);
-  return HostMemory::Open(daemon.config_path, HostWatermarks::kMemoryLayout,
+  const std::string& cluster_id = daemon.options.client.cluster.cluster_id;
+  if (id >= 0) return HostMemory::Attach(cluster_id, id, HostWatermarks::kMemorySize);
+  return HostMemory::Open(cluster_id, daemon.config_path, HostWatermarks::kMemoryLayout,
                           HostWatermarks::kMemorySize);
 }
 
@@ -82,11 +86,22 @@ Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
   daemon.watermarks = std::make_shared<HostWatermarks>(memory);
   client.watermark_store = daemon.watermarks;
   if (!client.is_successor) {
+    PETAL_RETURN_IF_ERROR(daemon.watermarks->CheckInstancesHaveEnded(client.exited_instance_ids));
     daemon.watermarks->RestoreFinalArrays(daemon.config.state_directory / kFinalWatermarksFileName);
     client.earlier_watermarks = daemon.watermarks->LoadArrays();
   }
   handover.SetInstance(client.instance_id, memory.GetId());
   return absl::OkStatus();
+}
+
+Status SaveFinalWitness(const GatewayDaemon& daemon) {
+  const GatewayConfig& config = daemon.config;
+  PETAL_RETURN_IF_ERROR(
+      daemon.watermarks->SaveFinalArrays(config.state_directory / kFinalWatermarksFileName));
+  const std::string position =
+      ReadFile(config.runtime_directory / kLastUpdateFileName).value_or("");
+  return position.empty() ? absl::OkStatus()
+                          : WriteFile(config.state_directory / kFinalUpdateFileName, position);
 }
 
 Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
@@ -97,8 +112,21 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   options.client.known_servers = OpenServerAddressCache(config.state_directory);
   const auto last_update = std::make_shared<LastUpdateFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
-                         last_update->Open(config.runtime_directory / "last-update"));
-  options.client.save_update_position = std::bind_front(&LastUpdateFile::SavePosition, last_update);
+                         last_update->Open(config.runtime_directory / kLastUpdateFileName));
+  if (options.client.earlier_update.installation_id == 0) {
+    PETAL_ASSIGN_OR_RETURN(const UpdatePosition position,
+                           LastUpdateFile().Open(config.state_directory / kFinalUpdateFileName));
+    options.client.earlier_update.installation_id = position.installation_id;
+  }
+  options.client.save_update_position =
+      [last_update, directory = config.runtime_directory, instance_id = options.client.instance_id,
+       once = std::make_shared<std::once_flag>()](const UpdatePosition& position) {
+        last_update->SavePosition(position);
+        std::call_once(*once, [&] {
+          const Status status = MarkInstanceRegistered(directory, instance_id);
+          if (!status.ok()) spdlog::warn("{}", GetMessage(status));
+        });
+      };
   const auto revocations = std::make_shared<RevocationFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.revoked_serials,
                          revocations->Open(config.state_directory / "revocations"));
@@ -163,6 +191,7 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   daemon->options.nbd_multi_conn = config.nbd_multi_conn;
   daemon->options.nbd_tls = config.nbd_tls;
   daemon->options.connections_path = config.state_directory / "nbd-connections";
+  daemon->options.client_directory = config.runtime_directory / "clients";
   daemon->options.threads = std::make_shared<GatewayThreads>(thread_count);
   const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, *daemon);
@@ -170,10 +199,7 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
   return DaemonServices{
       std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
       config.uses_socket_workers ? StreamBalancer::ChooseWorkerCount(thread_count) : 0,
-      daemon->handover, [daemon] {
-        return daemon->watermarks->SaveFinalArrays(daemon->config.state_directory /
-                                                   kFinalWatermarksFileName);
-      }};
+      daemon->handover, [daemon] { return SaveFinalWitness(*daemon); }};
 }
 
 }  // namespace

@@ -12,16 +12,17 @@ namespace petal {
 // The HostCounter of each store of a storage daemon. Its threads share the table.
 class HostCounterTable {
  public:
-  explicit HostCounterTable(std::filesystem::path config_path)
-      : config_path_(std::move(config_path)) {}
+  HostCounterTable(std::string cluster_id, std::filesystem::path config_path)
+      : cluster_id_(std::move(cluster_id)), config_path_(std::move(config_path)) {}
 
   // Adds an entry for a new `store_uuid`. Returns null if the table is full.
   HostCounter* GetCounter(const std::string& store_uuid);
 
  private:
+  const std::string cluster_id_;
   const std::filesystem::path config_path_;
   std::mutex mutex_;
-  // Opened with the first store, so that a process which finds its devices in use replaces nothing.
+  // Opened with the first store. The lock of a device protects its entry from other processes.
   std::optional<HostMemory> memory_;
 };
 

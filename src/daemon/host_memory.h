@@ -14,19 +14,21 @@ namespace petal {
 // processes have acknowledged since the machine booted.
 class HostMemory {
  public:
-  // Returns `size` bytes for the daemon whose node configuration is at `config_path`. They hold
-  // what its last process left, if that has exited and passed the same `layout` and `size`.
-  // Otherwise they are zeros. If the kernel refuses a segment, logs a warning and returns private
-  // memory. Removes the unused segments of configuration files that no longer exist, and the
-  // oldest unused ones beyond 512.
-  static HostMemory Open(const std::filesystem::path& config_path, std::string_view layout,
-                         size_t size);
+  // Returns `size` bytes for the daemon of `cluster_id` whose node configuration is at
+  // `config_path`. They hold what its earlier processes left, if those passed the same arguments,
+  // and otherwise zeros. A killed process may still have them attached. If the kernel refuses a
+  // segment, logs a warning and returns private memory. Removes the unused segments beyond 512:
+  // first those of configuration files that no longer exist, and then the oldest.
+  static HostMemory Open(std::string_view cluster_id, const std::filesystem::path& config_path,
+                         std::string_view layout, size_t size);
 
-  // Shares the memory of a running process, whose GetId has returned `id`.
-  static StatusOr<HostMemory> Attach(int id, size_t size);
+  // Shares the memory of a running process of `cluster_id`, whose GetId has returned `id`.
+  static StatusOr<HostMemory> Attach(std::string_view cluster_id, int id, size_t size);
 
   // -1 for private memory.
   int GetId() const { return id_; }
+  // Returns whether another process has the memory attached.
+  bool IsShared() const;
   // Aligned to a page, and valid until the last copy of this object is destroyed.
   MutableByteSpan GetBytes() const { return {data_.get(), size_}; }
 

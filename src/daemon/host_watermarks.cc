@@ -4,11 +4,18 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "base/bytes.h"
 #include "runtime/files.h"
 
 namespace petal {
+namespace {
+
+// A killed process detaches the memory only after it has released its locks.
+constexpr Duration kDetachTimeout = 1s;
+
+}  // namespace
 
 // The memory holds a sequence of records, each a header and its entries. The order of the stores
 // keeps it valid wherever the process is killed.
@@ -45,7 +52,8 @@ HostWatermarks::Record HostWatermarks::AllocateRecord(uint32_t segment_count) {
   const auto unused = std::ranges::find_if(free_records_, [&](const Record& record) {
     return record->segment_count == segment_count && record.use_count() == 1;
   });
-  if (unused != free_records_.end()) {
+  // So may another process, such as a predecessor that continues if the handover fails.
+  if (unused != free_records_.end() && !memory_.IsShared()) {
     Record record = std::move(*unused);
     free_records_.erase(unused);
     for (StoredWatermark& entry : record->GetEntries()) entry.Store({});
@@ -58,19 +66,46 @@ HostWatermarks::Record HostWatermarks::AllocateRecord(uint32_t segment_count) {
   return record;
 }
 
+void HostWatermarks::FreeRecord(RecordKey key) {
+  Record record = std::move(records_.extract(key).mapped());
+  record->instance = 0;
+  free_records_.push_back(std::move(record));
+}
+
+Status HostWatermarks::CheckInstancesHaveEnded(const std::vector<uint64_t>& exited_instances) {
+  const auto has_exited = [&](const auto& entry) {
+    const auto& [instance, disk] = entry.first;
+    return IsRetained(disk) || std::ranges::count(exited_instances, instance) != 0;
+  };
+  const Time deadline = std::chrono::steady_clock::now() + kDetachTimeout;
+  // A process that is still running may change the records, so records_ must not keep them yet.
+  HostWatermarks reader(memory_);
+  reader.ScanRecords();
+  if (!exited_instances.empty() && std::ranges::all_of(reader.records_, has_exited))
+    return absl::OkStatus();
+  while (memory_.IsShared()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return absl::AlreadyExistsError(
+          "another gateway with this node configuration path is running; stop it, or use another "
+          "path");
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return absl::OkStatus();
+}
+
 std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   ScanRecords();
-  const auto records = records_;
-  lock.unlock();
   std::vector<pb::EarlierWatermarks> reports;
-  for (const auto& [key, record] : records) {
+  for (const auto& [key, record] : std::map(records_)) {
+    if (IsRetained(key.second)) continue;
     pb::EarlierWatermarks report;
     report.set_instance(key.first);
     EncodeWatermarks(key.second, record->GetEntries(), /*is_final=*/true,
                      *report.mutable_watermarks());
     if (report.watermarks().empty()) {
-      RemoveArray(key.first, key.second);
+      FreeRecord(key);
     } else {
       reports.push_back(std::move(report));
     }
@@ -82,7 +117,11 @@ std::vector<pb::EarlierWatermarks> HostWatermarks::LoadArrays() {
 Status HostWatermarks::SaveFinalArrays(const std::filesystem::path& path) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (records_.empty()) return absl::OkStatus();
+  if (records_.empty()) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+    return absl::OkStatus();
+  }
   const std::string_view records = AsStringView(memory_.GetBytes().first(end_offset_));
   const uint64_t checksum = XXH3_64bits(records.data(), records.size());
   return WriteFile(path, std::string(AsStringView(GetStructBytes(checksum))).append(records));
@@ -103,36 +142,44 @@ void HostWatermarks::RestoreFinalArrays(const std::filesystem::path& path) {
       std::ranges::copy(records.first(sizeof(Header)), memory_.GetBytes().data());
     }
   }
-  std::error_code error;
-  std::filesystem::remove(path, error);
 }
 
 StatusOr<WatermarkArray> HostWatermarks::CreateArray(uint64_t instance, DiskId disk,
                                                      uint32_t segment_count) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (!records_.contains({instance, disk})) {
+  const RecordKey key = {instance, disk};
+  // A metadata recovery has given the identifier to another disk.
+  if (records_.contains(key) && records_.at(key)->segment_count != segment_count) FreeRecord(key);
+  if (!records_.contains(key)) {
     const Record record = AllocateRecord(segment_count);
     if (record == nullptr) return absl::ResourceExhaustedError("the host memory is full");
     record->disk = disk;
     record->instance = instance;
-    records_[{instance, disk}] = record;
+    records_[key] = record;
   }
-  const Record& record = records_.at({instance, disk});
-  if (record->segment_count != segment_count) {
-    record->instance = 0;
-    return absl::FailedPreconditionError("the disk's slot count has changed");
-  }
+  const Record& record = records_.at(key);
   return WatermarkArray(record, record->GetEntries().data());
 }
 
-void HostWatermarks::RemoveArray(uint64_t instance, DiskId disk) {
+std::vector<Version> HostWatermarks::RemoveArray(uint64_t instance, DiskId disk) {
   const std::lock_guard lock(mutex_);
   ScanRecords();
-  if (auto entry = records_.extract({instance, disk})) {
-    entry.mapped()->instance = 0;
-    free_records_.push_back(std::move(entry.mapped()));
-  }
+  const auto entry = records_.find({instance, disk});
+  if (entry == records_.end() || entry->second.use_count() != 1) return {};
+  std::vector<Version> versions = ListDurableVersions(entry->second->GetEntries());
+  FreeRecord(entry->first);
+  return versions;
+}
+
+std::vector<WatermarkStore::ArrayInfo> HostWatermarks::ListArrays() {
+  const std::lock_guard lock(mutex_);
+  ScanRecords();
+  std::vector<ArrayInfo> arrays;
+  arrays.reserve(records_.size());
+  for (const auto& [key, record] : records_)
+    arrays.push_back({key.first, key.second, record->segment_count});
+  return arrays;
 }
 
 }  // namespace petal

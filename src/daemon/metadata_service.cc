@@ -74,22 +74,32 @@ class MetadataService final : public Service {
   TaskScope tasks_;
 };
 
+template <typename Witness>
+std::shared_ptr<Witness> OpenWitness(const ClusterOptions& cluster,
+                                     const std::filesystem::path& config_path,
+                                     std::string_view layout) {
+  const auto memory = std::make_shared<HostMemory>(
+      HostMemory::Open(cluster.cluster_id, config_path, layout, sizeof(Witness)));
+  return {memory, reinterpret_cast<Witness*>(memory->GetBytes().data())};
+}
+
 StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
-    UringLoop& loop, const MetadataConfig& config, const std::filesystem::path& config_path) {
+    UringLoop& loop, const ClusterOptions& cluster, const MetadataConfig& config,
+    const std::filesystem::path& config_path) {
   const auto post_to_loop = [&loop](Callback callback) {
     loop.PostFromAnyThread(std::move(callback));
   };
   PETAL_ASSIGN_OR_RETURN(auto storage,
                          paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
-  const auto memory = std::make_shared<HostMemory>(
-      HostMemory::Open(config_path, "metadata 1", sizeof(paxos::CommitWitness)));
   return paxos::AddCommitWitness(
-      std::move(storage),
-      {memory, reinterpret_cast<paxos::CommitWitness*>(memory->GetBytes().data())});
+      std::move(storage), OpenWitness<paxos::CommitWitness>(cluster, config_path, "metadata 1"),
+      OpenWitness<paxos::HistoryWitness>(cluster, config_path, "metadata history 1"));
 }
 
-MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
+MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config,
+                             const std::filesystem::path& config_path) {
   MetadataOptions options;
+  options.change_witness = OpenWitness<ChangeWitness>(cluster, config_path, "metadata change 1");
   options.cluster = cluster;
   options.worker_count = GetMetadataWorkerCount();
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
@@ -102,8 +112,8 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
                                          const ClusterOptions& cluster,
                                          const MetadataConfig& config,
                                          const std::filesystem::path& config_path) {
-  PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, config, config_path));
-  const MetadataOptions options = BuildOptions(cluster, config);
+  PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, cluster, config, config_path));
+  const MetadataOptions options = BuildOptions(cluster, config, config_path);
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
   if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
@@ -136,9 +146,9 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);
-  PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config, path));
+  PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, cluster, config, path));
   return loop->RunTask(
-      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));
+      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config, path), options));
 }
 
 }  // namespace petal

@@ -183,7 +183,6 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
         reader.ResolvePath("nbd_address", config.nbd_address.substr(kUnixPrefix.size())).string();
   } else if (const StatusOr<TcpAddress> parsed = ParseTcpAddress(config.nbd_address); parsed.ok()) {
     RejectImplicitLoopback(reader, "nbd_address", parsed->host);
-    config.nbd_multi_conn = false;
   } else {
     reader.Reject("nbd_address", R"(expected "unix:PATH" or "HOST:PORT")");
   }
@@ -224,6 +223,7 @@ std::string FormatNodeConfig(const GatewayConfig& config) {
          FormatMetricsAddress(config.metrics_address) + FormatKey("threads", config.thread_count) +
          FormatKey("nbd_address", config.nbd_address) + (config.nbd_tls ? "nbd_tls = true\n" : "") +
          (config.nbd_group_access ? "nbd_group_access = true\n" : "") +
+         (config.nbd_multi_conn ? "nbd_multi_conn = true\n" : "") +
          (config.allows_polling ? "" : "polling = false\n") +
          (config.uses_socket_workers ? "" : "socket_workers = false\n");
 }

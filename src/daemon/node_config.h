@@ -75,8 +75,8 @@ struct GatewayConfig {
   bool nbd_group_access = false;
   // Requires TLS from NBD clients on a loopback address too.
   bool nbd_tls = false;
-  // Lets several connections write to one disk. LoadGatewayConfig turns it off for TCP by default.
-  bool nbd_multi_conn = true;
+  // No NBD client uses a proxy, so several connections may write to the same bytes.
+  bool nbd_multi_conn = false;
   // 0 chooses by the number of cores.
   uint32_t thread_count = 0;
   bool allows_polling = true;

@@ -32,9 +32,24 @@ std::string DescribeRemedy(const std::filesystem::path& path, const Status& stat
       path.string());
 }
 
+// Blocks, as WaitForDeviceLock does. Fails with AlreadyExists if `device` is one of `open_paths`.
+Status WaitForUnusedDevice(const DeviceConfig& device,
+                           const std::map<std::string, std::filesystem::path>& open_paths) {
+  // A device that is not locked needs no lookup of the other paths, which may hang.
+  const bool is_locked =
+      absl::IsFailedPrecondition(WaitForDeviceLock(device.path, Duration::zero()));
+  for (const auto& [label, path] : open_paths) {
+    if (!is_locked || !IsSameDevice(path, device.path)) continue;
+    return absl::AlreadyExistsError(
+        fmt::format("the server already uses {} as its device {}", device.label, label));
+  }
+  return WaitForDeviceLock(device.path, kAddedDeviceLockTimeout);
+}
+
 // The command would repeat a request that fails with Unavailable, and has lost no data.
 Status ConvertAdditionError(const Status& status) {
-  if (absl::IsNotFound(status) || absl::IsResourceExhausted(status) || IsInUse(status))
+  if (absl::IsNotFound(status) || absl::IsAlreadyExists(status) ||
+      absl::IsResourceExhausted(status) || IsInUse(status))
     return status;
   return absl::FailedPreconditionError(status.message());
 }
@@ -43,19 +58,21 @@ Status ConvertAdditionError(const Status& status) {
 
 Status DeviceTable::BeginOpen(const DeviceConfig& device) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [label, entry] : entries_) {
-    if (label == device.label && entry.state != State::kClosed)
-      return absl::UnavailableError(fmt::format("device {} is still being opened", label));
-    if (device.is_added && label != device.label && entry.state == State::kOpen &&
-        IsSameDevice(entry.path, device.path)) {
-      return absl::AlreadyExistsError(
-          fmt::format("the server already uses {} as its device {}", device.label, label));
-    }
-  }
   Entry& entry = entries_[device.label];
+  if (entry.state != State::kClosed)
+    return absl::UnavailableError(fmt::format("device {} is still being opened", device.label));
   entry.path = device.path;
   entry.state = State::kOpening;
   return absl::OkStatus();
+}
+
+std::map<std::string, std::filesystem::path> DeviceTable::ListOpenPaths() {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::filesystem::path> paths;
+  for (const auto& [label, entry] : entries_) {
+    if (entry.state == State::kOpen) paths[label] = entry.path;
+  }
+  return paths;
 }
 
 void DeviceTable::RecordOpen(const std::string& label) {
@@ -156,8 +173,9 @@ Task<ThreadDevices::OpenResult> ThreadDevices::OpenAddedDevice(const DeviceConfi
     co_return absl::InvalidArgumentError(
         "a device's path cannot start with '~', or have a newline");
   auto lock = StartBlockingCall(
-      std::bind_front(WaitForDeviceLock, device.path.string(), kAddedDeviceLockTimeout));
+      std::bind_front(WaitForUnusedDevice, device, daemon_.devices.ListOpenPaths()));
   const Status lock_status = co_await WaitForBlockingCall(loop_, lock);
+  if (absl::IsAlreadyExists(lock_status)) co_return lock_status;
   if (absl::IsFailedPrecondition(lock_status)) co_return MakeInUseError(GetMessage(lock_status));
   daemon_.registry->ExpectDevice(device.label);
   PETAL_CO_ASSIGN_OR_RETURN(StorageDevice opened, co_await OpenDevice(device));

@@ -15,9 +15,10 @@ namespace petal {
 // The state of each device of a storage daemon, by label. Thread-safe.
 class DeviceTable {
  public:
-  // Fails with Unavailable if the label is open or being opened, and with AlreadyExists if the
-  // device is, under another label.
+  // Fails with Unavailable if the label is open or being opened.
   Status BeginOpen(const DeviceConfig& device);
+  // By label.
+  std::map<std::string, std::filesystem::path> ListOpenPaths();
   void RecordOpen(const std::string& label);
   // Follows BeginOpen or RecordOpen. Only a device that is one of the server's keeps its entry.
   void RecordFailure(const std::string& label, const std::string& reason);

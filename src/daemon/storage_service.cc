@@ -89,7 +89,7 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
     daemon->devices.SetMembership(device.label, true);
   }
   daemon->registry = std::make_unique<DeviceRegistry>(daemon->config.devices.size());
-  daemon->host_counters = std::make_unique<HostCounterTable>(path);
+  daemon->host_counters = std::make_unique<HostCounterTable>(cluster.cluster_id, path);
   std::vector<ServiceStarter> starters;
   starters.reserve(daemon->config.thread_count);
   for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <string>
+
 #include "protocol/map.pb.h"
 #include "runtime/uring/file_descriptor.h"
 
@@ -7,5 +11,25 @@ namespace petal {
 
 // Identifies the peer of a connected socket.
 pb::ConnectedClient DescribeClient(const FileDescriptor& socket);
+
+// Runs when `client` has connected to the disk, and when it has itself ended that connection.
+using ClientCallback = std::function<void(const std::string& disk_name,
+                                          const pb::ConnectedClient& client, bool is_connected)>;
+
+struct ProcessInfo {
+  bool IsQemu() const { return name.starts_with("qemu") || name == "kvm"; }
+
+  std::string name;
+  // In clock ticks since the boot.
+  std::string start_time;
+  bool has_exited = false;
+};
+
+// Returns nothing if /proc lacks the process. A peer outside this PID namespace has the pid 0.
+std::optional<ProcessInfo> InspectProcess(uint32_t pid);
+
+// Returns whether the peer of a unix socket is a program that sends its own NBD requests, such as
+// QEMU. Any other peer may be a proxy, whose socket stays open after its client has closed.
+bool IsDirectNbdClient(const FileDescriptor& socket);
 
 }  // namespace petal

@@ -60,20 +60,65 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
 };
 
 EndpointSet::EndpointSet(UringLoop& loop, SocketDirectory& sockets, NbdServer& nbd_server,
-                         std::string nbd_address, bool uses_tls)
+                         std::string nbd_address, bool uses_tls,
+                         std::filesystem::path client_directory)
     : loop_(loop),
       sockets_(sockets),
       nbd_server_(nbd_server),
       nbd_address_(std::move(nbd_address)),
-      uses_tls_(uses_tls) {}
+      uses_tls_(uses_tls),
+      client_records_(std::move(client_directory)) {
+  nbd_server_.SetClientCallback(std::bind_front(&EndpointSet::RecordClient, this));
+  vhost_user_server_.SetClientCallback(std::bind_front(&EndpointSet::RecordClient, this));
+}
 
-EndpointSet::~EndpointSet() = default;
+EndpointSet::~EndpointSet() { nbd_server_.SetClientCallback(nullptr); }
+
+std::vector<pb::ConnectedClient> EndpointSet::ListConnectedClients(const Endpoint& endpoint) const {
+  const std::string& disk_name = endpoint.disk->GetName();
+  std::vector<pb::ConnectedClient> clients;
+  for (const FileDescriptor* socket : UsesVhostUser(endpoint.attachment)
+                                          ? vhost_user_server_.ListSockets(disk_name)
+                                          : nbd_server_.ListSockets(disk_name)) {
+    if (!IsDisconnected(*socket)) clients.push_back(DescribeClient(*socket));
+  }
+  return clients;
+}
+
+void EndpointSet::RecordClient(const std::string& disk_name, const pb::ConnectedClient& client,
+                               bool is_connected) {
+  const auto entry = endpoints_.find(disk_name);
+  if (entry == endpoints_.end()) return;
+  const std::string attachment = entry->second->GetQualifiedName();
+  if (is_connected) return client_records_.AddClient(attachment, client);
+  const auto is_same_client = [&](const pb::ConnectedClient& other) {
+    return other.pid() == client.pid() && other.uid() == client.uid() &&
+           other.host() == client.host();
+  };
+  if (std::ranges::none_of(ListConnectedClients(*entry->second), is_same_client))
+    client_records_.RemoveClient(attachment, client);
+}
+
+std::vector<pb::ConnectedClient> EndpointSet::ListRecordedClients(
+    const std::string& disk_name) const {
+  return client_records_.ListClients(endpoints_.at(disk_name)->GetQualifiedName());
+}
+
+void EndpointSet::ResumeRestoredRequests() {
+  vhost_user_server_.ResumeRestoredRequests();
+  // A predecessor of handover format 1 has written no records.
+  for (const auto& [name, endpoint] : endpoints_) {
+    for (const pb::ConnectedClient& client : ListConnectedClients(*endpoint))
+      RecordClient(name, client, /*is_connected=*/true);
+  }
+}
 
 void EndpointSet::Update(Client& client) {
   std::erase_if(endpoints_, [&](const auto& entry) {
     Endpoint& endpoint = *entry.second;
     if (client.FindDisk(entry.first) == endpoint.disk) return false;
     if (HasOwnSocket(endpoint.attachment)) sockets_.RemoveSocket(endpoint.attachment);
+    client_records_.RemoveAttachment(endpoint.GetQualifiedName());
     endpoint.Close();
     vhost_user_server_.CloseConnections(entry.first);
     return true;
@@ -151,11 +196,8 @@ StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_nam
   }
   pb::Endpoint description;
   description.set_lists_clients(true);
-  for (const FileDescriptor* socket : UsesVhostUser(endpoint.attachment)
-                                          ? vhost_user_server_.ListSockets(disk_name)
-                                          : nbd_server_.ListSockets(disk_name)) {
-    if (!IsDisconnected(*socket)) *description.add_clients() = DescribeClient(*socket);
-  }
+  for (const pb::ConnectedClient& client : ListConnectedClients(endpoint))
+    *description.add_clients() = client;
   if (HasOwnSocket(endpoint.attachment)) {
     description.set_address("unix:" + sockets_.GetSocketPath(endpoint.attachment).string());
     if (UsesVhostUser(endpoint.attachment)) return description;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "gateway/client_records.h"
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/socket_directory.h"
 #include "gateway/vhost_user/server.h"
@@ -27,7 +28,7 @@ class EndpointSet {
 
   // `nbd_address` and `uses_tls` must be valid for MakeNbdUriTemplate.
   EndpointSet(UringLoop& loop, SocketDirectory& sockets, NbdServer& nbd_server,
-              std::string nbd_address, bool uses_tls);
+              std::string nbd_address, bool uses_tls, std::filesystem::path client_directory);
   ~EndpointSet();
 
   // Opens and closes endpoints to match the attachments of `client`.
@@ -39,6 +40,10 @@ class EndpointSet {
 
   // Returns the endpoint of "DISK" or "DISK@SNAPSHOT", or why it is not open.
   StatusOr<pb::Endpoint> DescribeEndpoint(const std::string& disk_name) const;
+
+  // See ClientRecords. The result includes connected clients.
+  std::vector<pb::ConnectedClient> ListRecordedClients(const std::string& disk_name) const;
+  const ClientRecords& GetClientRecords() const { return client_records_; }
 
   // Fails if a VM waits at the endpoint of that disk, for a cause other than the disk.
   Status CheckServing(const std::string& disk_name) const {
@@ -54,7 +59,7 @@ class EndpointSet {
   // See Gateway::SaveState. These cover the listeners and the vhost-user connections.
   void SaveState(SavedFiles& files, pb::SavedGateway& saved) const;
   Status RestoreState(const pb::SavedGateway& saved, ReceivedFiles& files, Client& client);
-  void ResumeRestoredRequests() { vhost_user_server_.ResumeRestoredRequests(); }
+  void ResumeRestoredRequests();
   // Returns a directory that has only the attached disk `disk_name`.
   std::shared_ptr<DiskDirectory> GetDirectory(const std::string& disk_name) const;
 
@@ -62,6 +67,9 @@ class EndpointSet {
   struct Endpoint;
 
   void AddEndpoints(Client& client);
+  std::vector<pb::ConnectedClient> ListConnectedClients(const Endpoint& endpoint) const;
+  void RecordClient(const std::string& disk_name, const pb::ConnectedClient& client,
+                    bool is_connected);
   // Carries out `disk resize --reconnect`. NBD tells a client the size only in its negotiation.
   void CloseResizedConnections(const Client& client);
   bool HasOwnSocket(const pb::Attachment& attachment) const;
@@ -76,6 +84,7 @@ class EndpointSet {
   vhost_user::Server vhost_user_server_{loop_};
   const std::string nbd_address_;
   const bool uses_tls_;
+  const ClientRecords client_records_;
   // By disk name.
   std::map<std::string, std::shared_ptr<Endpoint>> endpoints_;
   Timer retry_timer_{loop_};

@@ -10,6 +10,7 @@
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/nbd/nbd_uri.h"
 #include "gateway/nbd/saved_stream.h"
+#include "gateway/payload_file.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
 #include "runtime/uring/socket.h"
@@ -66,8 +67,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
       PETAL_RETURN_IF_ERROR(StartResetter());
       PETAL_RETURN_IF_ERROR(sockets_->Open());
     }
-    endpoints_ =
-        std::make_unique<EndpointSet>(loop_, *sockets_, server_, options.nbd_address, uses_tls);
+    endpoints_ = std::make_unique<EndpointSet>(loop_, *sockets_, server_, options.nbd_address,
+                                               uses_tls, options.client_directory);
     server_.SetHandoverCallback([this](Stream& stream, NbdNegotiation::Handover handover) {
       // Thread 0 reports a disk that has been detached meanwhile.
       const uint32_t index = threads_->FindThread(handover.disk_name).value_or(0);
@@ -85,6 +86,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         [this](const std::string& name) { return endpoints_->CheckServing(name); });
     client_->SetEndpointCallback(
         [this](const std::string& name) { return DescribeEndpoint(name); });
+    client_->SetRecordedClientsCallback(
+        [this](const std::string& name) { return endpoints_->ListRecordedClients(name); });
     if (!is_successor) client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
@@ -105,15 +108,24 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   }
 
   void SaveState(SavedFiles& files, pb::SavedGateway& saved) override {
+    PayloadFile payloads;
+    client_->SetPayloadStore(&payloads);
     // It comes first, because it runs callbacks of the connections.
     client_->SaveState(*saved.mutable_client());
+    client_->SetPayloadStore(nullptr);
+    saved.set_payload_file(files.AdoptFile(payloads.TakeFile()));
     saved.set_listener_file(files.AddFile(listener_descriptor_));
     endpoints_->SaveState(files, saved);
     server_.SaveConnections(files, saved);
   }
 
   Status RestoreState(pb::SavedGateway& saved, ReceivedFiles& files) override {
-    PETAL_RETURN_IF_ERROR(client_->RestoreState(*saved.mutable_client()));
+    PayloadFile payloads;
+    PETAL_RETURN_IF_ERROR(payloads.MapFile(files.TakeFile(saved.payload_file())));
+    client_->SetPayloadStore(&payloads);
+    const Status client_status = client_->RestoreState(*saved.mutable_client());
+    client_->SetPayloadStore(nullptr);
+    PETAL_RETURN_IF_ERROR(client_status);
     PETAL_RETURN_IF_ERROR(client_->CheckNotRevoked(network_.GetCredential().GetIdentity()));
     if (thread_index_ == 0)
       PETAL_RETURN_IF_ERROR(AcceptConnections(files.TakeFile(saved.listener_file())));
@@ -161,7 +173,16 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
 
   void OnAllReady() override {
     server_.Start(*this);
-    if (thread_index_ == 0) sockets_->RemoveStaleSockets();
+    if (thread_index_ != 0) return;
+    sockets_->RemoveStaleSockets();
+    const ClientRecords& records = endpoints_->GetClientRecords();
+    // In this order, because another thread may add an attachment meanwhile.
+    const std::vector<std::string> attachments = records.ListAttachments();
+    const std::vector<std::string> exports = threads_->ListExports();
+    for (const std::string& attachment : attachments) {
+      if (std::ranges::find(exports, attachment) == exports.end())
+        records.RemoveAttachment(attachment);
+    }
   }
   void AdoptConnection(FileDescriptor socket, NbdNegotiation::Handover handover) override {
     server_.AddConnection(

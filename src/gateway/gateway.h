@@ -24,9 +24,11 @@ struct GatewayOptions {
   // Requires TLS on a loopback address too. Every other TCP address always does.
   bool nbd_tls = false;
   // See NbdLimits::allows_multi_conn.
-  bool nbd_multi_conn = true;
+  bool nbd_multi_conn = false;
   // The file of a ConnectionResetter, for a gateway with TLS.
   std::filesystem::path connections_path;
+  // The directory of the ClientRecords.
+  std::filesystem::path client_directory;
   // Holds the attachments' own sockets. Shared by all threads; thread 0 opens it.
   std::shared_ptr<SocketDirectory> sockets;
   // Shared by the Gateway objects of all threads, which differ in `client.shard_index`. A gateway

@@ -93,6 +93,34 @@ void AbsentReplicas::GiveUpConflicts(DiskId disk) {
   std::erase_if(conflicts_, is_of_disk);
 }
 
+std::vector<pb::AbsentReplica> AbsentReplicas::GetFormerEntries(const std::string& uuid) const {
+  const auto entries = former_entries_.find(uuid);
+  return entries == former_entries_.end() ? std::vector<pb::AbsentReplica>() : entries->second;
+}
+
+void AbsentReplicas::SetFormerEntries(const std::string& uuid,
+                                      std::vector<pb::AbsentReplica> entries) {
+  former_entries_.erase(uuid);
+  if (!entries.empty()) former_entries_[uuid] = std::move(entries);
+}
+
+void AbsentReplicas::RestoreFormerEntries(const std::string& uuid, StoreId store) {
+  for (pb::AbsentReplica& entry : GetFormerEntries(uuid)) {
+    entry.set_store(store);
+    PutEntry(entry);
+  }
+  former_entries_.erase(uuid);
+}
+
+void AbsentReplicas::RemoveFormerEntries(const std::function<bool(SegmentId)>& is_obsolete) {
+  for (auto& [uuid, entries] : former_entries_) {
+    std::erase_if(entries, [&](const pb::AbsentReplica& entry) {
+      return is_obsolete(Decode(entry.segment()));
+    });
+  }
+  std::erase_if(former_entries_, [](const auto& entries) { return entries.second.empty(); });
+}
+
 pb::AbsentReplica MakeAbsentReplica(StoreId store, SegmentId segment, Version generation_end,
                                     pb::AbsentReplica::State state) {
   pb::AbsentReplica entry;

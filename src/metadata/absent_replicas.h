@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -32,11 +34,20 @@ class AbsentReplicas {
                         const SegmentConfig& config);
   void GiveUpConflicts(DiskId disk);
 
+  // The entries of a store that has left the cluster, but may register again under a new ID.
+  std::vector<pb::AbsentReplica> GetFormerEntries(const std::string& uuid) const;
+  void SetFormerEntries(const std::string& uuid, std::vector<pb::AbsentReplica> entries);
+  // Turns them into entries of `store`.
+  void RestoreFormerEntries(const std::string& uuid, StoreId store);
+  void RemoveFormerEntries(const std::function<bool(SegmentId)>& is_obsolete);
+
  private:
   std::map<Key, pb::AbsentReplica> entries_;
   std::set<Key> conflicts_;
   // The keys of `entries_`, ordered by segment.
   std::set<std::pair<SegmentId, StoreId>> segment_index_;
+  // By UUID; none is empty.
+  std::map<std::string, std::vector<pb::AbsentReplica>> former_entries_;
 };
 
 pb::AbsentReplica MakeAbsentReplica(StoreId store, SegmentId segment, Version generation_end,

@@ -8,7 +8,6 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxTermCount = 4096;
-constexpr size_t kMaxKeyCount = 4096;
 constexpr size_t kMaxEventCount = 1000;
 
 template <typename Map, typename Key>
@@ -100,7 +99,8 @@ bool GlobalState::IsSettled(SegmentId id) const {
   const auto& replicas = segment.config.replicas;
   const Homes homes = GetHomes(id);
   return segment.proposal == 0 && segment.config.generation == disk.record.generation() &&
-         segment.config.copy_count == disk.GetCopyCount() && replicas.size() == homes.size() &&
+         segment.config.copy_count == disk.GetCopyCount() &&
+         replicas.size() == disk.GetCopyCount() &&
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
            return entry.IsCurrent() && std::ranges::count(homes, entry.store) != 0 &&
                   entry.incarnation == store_boots.at(entry.store).incarnation;
@@ -235,9 +235,16 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   const pb::StoreRecord& record = stores.at(id).record;
   earlier_repair_bytes += record.repair_bytes();
   former_stores[record.uuid()] = may_return;
+  std::vector<pb::AbsentReplica> former_entries;
   for (const SegmentId segment : absent_replicas.ListSegments(id)) {
+    // Without them, it would delete writes that their segments lack when it returns.
+    if (may_return && feature_level >= kFeatureLevelV07)
+      former_entries.push_back(*absent_replicas.FindEntry(id, segment));
     absent_replicas.RemoveEntry(id, segment);
   }
+  absent_replicas.SetFormerEntries(record.uuid(), std::move(former_entries));
+  absent_replicas.RemoveFormerEntries(
+      [this](SegmentId segment) { return FindSegment(segment) == nullptr; });
   store_ids.erase(record.uuid());
   store_boots.erase(id);
   server_stores.at(record.server()).erase(id);
@@ -372,9 +379,10 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   if (observer != nullptr) observer->OnSegmentActivated(id, config);
 }
 
-void GlobalState::RememberKey(uint64_t idempotency_key) {
-  idempotency_keys.push_back(idempotency_key);
-  if (idempotency_keys.size() > kMaxKeyCount) idempotency_keys.pop_front();
+void GlobalState::RememberRequest(pb::RequestRecord record) {
+  idempotency_keys.push_back(record.idempotency_key());
+  if (idempotency_keys.size() > kMaxRequestCount) idempotency_keys.pop_front();
+  if (feature_level >= kFeatureLevelV07) AppendRequestRecord(request_records, std::move(record));
 }
 
 bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {

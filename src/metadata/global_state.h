@@ -19,6 +19,7 @@
 #include "metadata/placement.h"
 #include "metadata/state.pb.h"
 #include "protocol/feature_level.h"
+#include "protocol/request_records.h"
 #include "protocol/segment_config.h"
 
 namespace petal {
@@ -149,6 +150,8 @@ struct GlobalState {
   std::map<std::string, bool> former_stores;
   // Of the latest administration requests that succeeded.
   std::deque<uint64_t> idempotency_keys;
+  // For those of `idempotency_keys` that were added from feature level 4.
+  RequestRecords request_records;
   std::deque<pb::Event> events;
   // The first epoch of each of the latest terms, ascending.
   std::deque<pb::EpochStamp> terms;
@@ -226,7 +229,7 @@ struct GlobalState {
   // Derives the clone_gateways of that snapshot, if it exists. PutDisk calls it.
   void UpdateCloneGateways(DiskId disk, Layer snapshot_layer);
   void ActivateSegment(SegmentId id, SegmentConfig config);
-  void RememberKey(uint64_t idempotency_key);
+  void RememberRequest(pb::RequestRecord record);
   // Advances the epoch for a command of the term `term_id`.
   void BeginEpoch(uint64_t term_id);
   void AddEvent(std::string text);

@@ -40,7 +40,8 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_METADATA, options_.address},
         transport_(
-            node_, [this](const std::string& address) { log_->ReportConnectionRefused(address); },
+            node_, *options_.change_witness,
+            [this](const std::string& address) { log_->ReportConnectionRefused(address); },
             [this] { return log_->GetTimeoutFactor(); }),
         listener_(
             node_, [this](Channel&) { return CreateHandlers(); },
@@ -89,6 +90,10 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     pb::Command& command = *arena;
     ExitOnError(ParseCommand(bytes, command));
     const pb::CommandResult result = petal::ApplyCommand(state_, command);
+    if (leader_ && !state_.terms.empty() && state_.terms.back().epoch() == state_.epoch)
+      leader_->SendTermToServers();
+    // `log_` is null while the stored commands are replayed.
+    if (log_ && log_->IsProven()) options_.change_witness->RecordCommand(state_);
     if (command.admin().request().has_revoke_credentials()) {
       node_.revocations.Add(state_.revoked_serials);
     }
@@ -112,6 +117,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     leader_ = std::make_unique<Leader>(node_, workers_, state_, *log_, member_levels_,
                                        options_.get_unix_time_ms,
                                        [this](Channel& channel) { listener_.Disconnect(channel); });
+    leader_->CheckChangeWitness(*options_.change_witness);
     pb::Request announcement;
     announcement.set_announce_leader(options_.address);
     listener_.NotifyNodes(announcement);
@@ -190,6 +196,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       response.mutable_admin()->mutable_revoked_serials()->Add(state_.revoked_serials.begin(),
                                                                state_.revoked_serials.end());
       channel.Respond(request.id(), std::move(response));
+    } else if (request.has_witnessed_change() && channel.GetPeer().role() == pb::ROLE_METADATA) {
+      options_.change_witness->RecordPeerPosition(state_, request.witnessed_change());
+      if (leader_) leader_->CheckChangeWitness(*options_.change_witness);
     } else if (request.has_announce_server() && channel.GetPeer().role() == pb::ROLE_STORAGE) {
       announced_servers_.AddServer(channel.GetPeer().name(), request.announce_server());
       forwarder_.AddServer(channel.GetPeer().name(), request.announce_server());

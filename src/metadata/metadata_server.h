@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/status.h"
+#include "metadata/change_witness.h"
 #include "paxos/replicated_log.h"
 #include "protocol/cluster_options.h"
 #include "runtime/event_loop.h"
@@ -25,6 +26,8 @@ struct MetadataOptions {
   std::function<int64_t()> get_unix_time_ms;
   // Threads beside that of the event loop, for the work that grows with the number of segments.
   size_t worker_count = 0;
+  // Not null. By default it ends with the process.
+  std::shared_ptr<ChangeWitness> change_witness = std::make_shared<ChangeWitness>();
 
   const std::string& GetListenAddress() const {
     return listen_address.empty() ? address : listen_address;

@@ -61,6 +61,9 @@ void PaxosTransport::SendMessage(const std::string& address, std::string message
   if (node_.loop.GetTime() >= peer.next_path_test_time) {
     peer.next_path_test_time = node_.loop.GetTime() + kPathTestInterval;
     peer.channel->Call(MakePing(kPathTestBytes), kPathTestInterval, [](const CallResult&) {});
+    pb::Request request;
+    *request.mutable_witnessed_change() = witness_.GetPosition();
+    peer.channel->Notify(request);
   }
   peer.channel->SendFrame(FrameType::kPaxos, AsBytes(message));
 }

@@ -6,19 +6,23 @@
 #include <string>
 #include <vector>
 
+#include "metadata/change_witness.h"
 #include "paxos/replicated_log.h"
 #include "protocol/channel.h"
 
 namespace petal {
 
-// Sends Paxos messages over one outgoing channel per member.
+// Sends Paxos messages over one outgoing channel per member. The position of `witness` precedes
+// them on each channel, and is repeated periodically.
 class PaxosTransport final : public paxos::Transport {
  public:
   // `on_refused` runs when no process listens at an address. `get_timeout_factor` returns
   // ReplicatedLog::GetTimeoutFactor, which also applies to silent connections.
-  PaxosTransport(Node& node, std::function<void(const std::string&)> on_refused,
+  PaxosTransport(Node& node, const ChangeWitness& witness,
+                 std::function<void(const std::string&)> on_refused,
                  std::function<int64_t()> get_timeout_factor)
       : node_(node),
+        witness_(witness),
         on_refused_(std::move(on_refused)),
         get_timeout_factor_(std::move(get_timeout_factor)) {}
 
@@ -41,6 +45,7 @@ class PaxosTransport final : public paxos::Transport {
   Task<> WatchConnection(Peer& peer);
 
   Node& node_;
+  const ChangeWitness& witness_;
   std::function<void(const std::string&)> on_refused_;
   std::function<int64_t()> get_timeout_factor_;
   std::map<std::string, Peer> peers_;

@@ -198,9 +198,13 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers) {
     pb::Snapshot::FormerStore& former = *snapshot.add_former_stores();
     former.set_uuid(uuid);
     former.set_may_return(may_return);
+    for (pb::AbsentReplica& entry : state.absent_replicas.GetFormerEntries(uuid))
+      *former.add_absent_replicas() = std::move(entry);
   }
   snapshot.mutable_idempotency_keys()->Add(state.idempotency_keys.begin(),
                                            state.idempotency_keys.end());
+  snapshot.mutable_request_records()->Add(state.request_records.begin(),
+                                          state.request_records.end());
   snapshot.mutable_events()->Add(state.events.begin(), state.events.end());
   snapshot.mutable_terms()->Add(state.terms.begin(), state.terms.end());
   snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
@@ -264,9 +268,13 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers) 
   }
   for (const pb::Snapshot::FormerStore& former : snapshot.former_stores()) {
     state.former_stores[former.uuid()] = former.may_return();
+    state.absent_replicas.SetFormerEntries(
+        former.uuid(), {former.absent_replicas().begin(), former.absent_replicas().end()});
   }
   state.idempotency_keys.assign(snapshot.idempotency_keys().begin(),
                                 snapshot.idempotency_keys().end());
+  state.request_records.assign(snapshot.request_records().begin(),
+                               snapshot.request_records().end());
   state.events.assign(snapshot.events().begin(), snapshot.events().end());
   state.terms.assign(snapshot.terms().begin(), snapshot.terms().end());
   state.revoked_serials.assign(snapshot.revoked_serials().begin(),

@@ -90,7 +90,10 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
   std::ranges::sort(present_capacities);
   const double member_usable_bytes =
       ComputeLossTolerantBytes(member_capacities, mean_copy_count, mean_copy_count - kMinCopyCount);
-  const double present_usable_bytes = ComputeMirroredBytes(present_capacities, mean_copy_count);
+  // The last server holds one copy of everything.
+  const double present_usable_bytes =
+      present_capacities.size() == 1 ? kMaxWriteFill * mean_copy_count * present_capacities.front()
+                                     : ComputeMirroredBytes(present_capacities, mean_copy_count);
   UsableCapacity capacity{
       .usable_bytes = std::min(present_usable_bytes * (kFillWithoutReserve / kMaxWriteFill),
                                member_usable_bytes),

@@ -111,9 +111,21 @@ bool Followers::ProvesLog(uint64_t sequence, uint64_t slot) const {
          AreAllVotersIntact(sequence, slot);
 }
 
+bool Followers::ProvesLogUnlessMoved(uint64_t sequence, uint64_t slot) const {
+  const auto is_witness = [](const Doubt& doubt) {
+    return !doubt.lacks_earlier_votes() && (!doubt.may_be_old_image() || doubt.is_latest_on_host());
+  };
+  const size_t count = std::ranges::count_if(followers_, [&](const auto& entry) {
+    return HasVotedWithLog(entry.second, sequence, slot) && is_witness(entry.second.doubt);
+  });
+  return count + (is_witness(context_.store.GetState().doubt()) ? 1 : 0) >=
+         context_.GetQuorumSize();
+}
+
 bool Followers::AreAllVotersIntact(uint64_t sequence, uint64_t slot) const {
   const auto has_complete_boots = [](const Doubt& doubt) {
-    return !doubt.has_new_identity() && (!doubt.may_be_old_image() || doubt.follows_clean_stop());
+    return !doubt.has_new_identity() &&
+           (!doubt.may_be_old_image() || doubt.follows_clean_stop() || doubt.is_latest_on_host());
   };
   const MemberState& state = context_.store.GetState();
   const uint64_t boot_digest = ComputeBootDigest(context_, state);

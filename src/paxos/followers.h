@@ -51,6 +51,8 @@ class Followers {
   // Whether the voters that have answered Accept `sequence` or a later one, and have chosen this
   // log up to `slot`, include an intact member of every earlier quorum.
   bool ProvesLog(uint64_t sequence, uint64_t slot) const;
+  // As ProvesLog; see ReplicatedLog::IsProvenUnlessMoved.
+  bool ProvesLogUnlessMoved(uint64_t sequence, uint64_t slot) const;
   bool HaveAllAccepted(uint64_t slot) const;
   // Returns the voting follower that answered the latest Accept, if there is one. Of several, it is
   // the next after the leader in the cyclic order of addresses, so that handovers reach each

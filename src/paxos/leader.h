@@ -33,6 +33,9 @@ class Leader {
   bool IsTransferring() const { return transfer_ticks_ != 0; }
   const Followers& GetFollowers() const { return followers_; }
   uint64_t GetProofSequence() const { return proof_sequence_; }
+  bool IsProvenUnlessMoved() const {
+    return context_.is_leading && followers_.ProvesLogUnlessMoved(proof_sequence_, barrier_slot_);
+  }
 
   void Propose(std::string command, ProposalCallback on_done);
   void ConfirmLeadership(StatusCallback on_done);

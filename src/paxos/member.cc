@@ -49,14 +49,17 @@ void Member::RecordRestart(std::optional<bool> is_latest) {
   MemberState& state = context_.store.EditState();
   const bool had_stopped = state.has_stopped();
   state.clear_has_stopped();
-  if (had_stopped && context_.configuration.voters_size() == 1) state.mutable_doubt();
-  // A peer's record of an undone boot refutes only the first boot that replaces it.
-  if (state.has_doubt()) state.mutable_doubt()->clear_follows_clean_stop();
-  if (is_latest.value_or(false)) return;
+  // The first start after ForceNewGroup, which an operator has just run on this host.
+  if (is_latest.value_or(false) && IsProven() && state.history().boot_count() == 0 &&
+      context_.configuration.voters_size() == 1)
+    return;
   Doubt& doubt = *state.mutable_doubt();
+  doubt.set_is_latest_on_host(is_latest.value_or(false) &&
+                              (!doubt.may_be_old_image() || doubt.is_latest_on_host()));
+  // A peer's record of an undone boot refutes only the first boot that replaces it.
   doubt.set_follows_clean_stop(had_stopped && !doubt.may_be_old_image() && !is_latest.has_value());
   doubt.set_may_be_old_image(true);
-  if (is_latest.has_value()) doubt.set_is_old_image(true);
+  if (!is_latest.value_or(true)) doubt.set_is_old_image(true);
 }
 
 void Member::RecordStop(Callback on_done) {
@@ -273,7 +276,8 @@ void Member::ReportConnectionRefused(const std::string& address) {
   context_.DeferCallback([this, address] {
     election_.HandlePeerExit(address);
     // After a power loss, the peer may be about to start with entries that only it has accepted.
-    if (IsProven()) boot_verifier_.HandleConnectionRefused(address);
+    if (IsProven() || context_.store.GetState().doubt().is_latest_on_host())
+      boot_verifier_.HandleConnectionRefused(address);
     Advance();
   });
 }

@@ -34,6 +34,7 @@ class Member final : public ReplicatedLog {
   void TransferLeadership() override { leader_.TransferLeadership(); }
   void RecordStop(Callback on_done) override;
   bool IsProven() const override { return !context_.store.GetState().has_doubt(); }
+  bool IsProvenUnlessMoved() const override { return leader_.IsProvenUnlessMoved(); }
   uint64_t GetProofRound() const override { return leader_.GetProofSequence(); }
   void MarkProven() override { context_.store.EditState().clear_doubt(); }
   bool IsStoredOnAllVoters() const override {

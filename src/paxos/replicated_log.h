@@ -113,15 +113,18 @@ class ReplicatedLog {
 
   // Hands leadership, if it holds it, to an up-to-date member; for a planned shutdown.
   virtual void TransferLeadership() = 0;
-  // Stops voting and leading for good, and records that durably. The next start of a sole member is
-  // then unproven even without a reboot: before MarkProven, its application must record that start
-  // on other nodes, which can then refute an image of this stop.
+  // Stops voting and leading for good, and records that durably. Before MarkProven, the application
+  // of a sole member must record its next start on other nodes, which can then refute an image of
+  // this stop.
   virtual void RecordStop(Callback on_done) = 0;
 
   // Whether the log provably holds every value that was ever chosen. A leader that relies on a
   // member which may have started from an old image is unproven, until all members or a majority of
-  // intact ones have voted with logs that agree, or until MarkProven.
+  // those that have kept running have voted with logs that agree, or until MarkProven.
   virtual bool IsProven() const = 0;
+  // Whether this leader's log is complete unless a copy of a member has run on another host: a
+  // majority has kept running, or has restarted with the last commit that its host remembers.
+  virtual bool IsProvenUnlessMoved() const = 0;
   // Changes whenever this leader begins to rely on another start of a member. Evidence from before
   // that proves nothing, because this leader may have been paused and replaced meanwhile.
   virtual uint64_t GetProofRound() const = 0;

@@ -1,5 +1,6 @@
 #include "paxos/sqlite_table.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
 #include <xxhash.h>
@@ -31,7 +32,14 @@ void SqliteTable::Closer::operator()(sqlite3* database) const { sqlite3_close(da
 StatusOr<SqliteTable> SqliteTable::Open(const std::string& path) {
   SqliteTable table;
   sqlite3* database = nullptr;
-  const int result_code = sqlite3_open(path.c_str(), &database);
+  // Without "powersafe overwrite", a commit never writes to a sector that an earlier one needs.
+  // Only the URI can disable it, because SQLite caches that property when it opens the file.
+  const std::string uri = fmt::format(
+      "file:{}?psow=0",
+      absl::StrReplaceAll(path, {{"%", "%25"}, {"?", "%3F"}, {"#", "%23"}, {"/", "%2F"}}));
+  const int result_code =
+      sqlite3_open_v2(uri.c_str(), &database,
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI, nullptr);
   table.path_ = path;
   table.database_.reset(database);
   PETAL_RETURN_IF_ERROR(table.ToStatus(result_code));
@@ -57,7 +65,11 @@ Status SqliteTable::Initialize() {
                     path_, version, kFormatVersion));
   }
   PETAL_RETURN_IF_ERROR(LoadCommitCount());
-  return Execute("COMMIT");
+  PETAL_RETURN_IF_ERROR(Execute("COMMIT"));
+  // The WAL may end within a sector, if a crash has cut its padding or an earlier release wrote it.
+  // A full file system must not prevent the start.
+  const Status status = Execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }
 
 Status SqliteTable::LoadCommitCount() {

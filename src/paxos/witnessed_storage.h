@@ -16,9 +16,21 @@ struct CommitWitness {
   std::atomic<uint64_t> pending_checksum;
 };
 
-// Returns a storage that records each commit of `storage` in `witness`, and that sets
-// StorageImage::is_latest if it loads the last recorded one.
+// The highest counts of a member's durable VoteHistory, also in host memory. It is separate from
+// CommitWitness, whose layout must stay that of release 0.6.0.
+struct HistoryWitness {
+  // The other fields are valid only if this equals CommitWitness::durable_checksum.
+  std::atomic<uint64_t> checksum;
+  std::atomic<uint64_t> member_id;
+  std::atomic<uint64_t> boot_count;
+  std::atomic<uint64_t> vote_count;
+};
+
+// Returns a storage that records each commit of `storage` in `witness` and `history`, and that sets
+// StorageImage::is_latest if it loads the last recorded one. That stays unset if the member has
+// booted on another host since, or has a new identity that has never booted.
 std::unique_ptr<Storage> AddCommitWitness(std::unique_ptr<Storage> storage,
-                                          std::shared_ptr<CommitWitness> witness);
+                                          std::shared_ptr<CommitWitness> witness,
+                                          std::shared_ptr<HistoryWitness> history);
 
 }  // namespace petal::paxos

@@ -19,21 +19,18 @@ Task<StatusOr<std::shared_ptr<Channel>>> AdminClient::GetChannel(Time deadline) 
   co_return channel_;
 }
 
-Task<Status> AdminClient::CheckSupportsThreeCopies(Duration timeout) {
-  if (feature_level_ >= kFeatureLevelV06) co_return absl::OkStatus();
+Task<Status> AdminClient::CheckSupports(RequiredFeature feature, Duration timeout) {
+  if (feature_level_ >= feature.level) co_return absl::OkStatus();
   pb::AdminRequest request;
   request.mutable_get_status();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::AdminResponse response, co_await Call(request, timeout));
   feature_level_ = response.status().feature_level();
-  if (feature_level_ >= kFeatureLevelV06) co_return absl::OkStatus();
-  co_return absl::FailedPreconditionError(
-      "a disk with 3 copies needs version 0.6.0; finish upgrading every node");
+  co_return CheckFeatureLevel(feature, feature_level_);
 }
 
 Task<StatusOr<pb::AdminResponse>> AdminClient::Call(pb::AdminRequest request, Duration timeout) {
-  // A leader of 0.5.0 would ignore the count, and create a disk with two copies.
-  if (request.create_disk().copy_count() > kMinCopyCount) {
-    PETAL_CO_RETURN_IF_ERROR(co_await CheckSupportsThreeCopies(timeout));
+  if (const RequiredFeature feature = GetRequiredFeature(request); feature.level != 0) {
+    PETAL_CO_RETURN_IF_ERROR(co_await CheckSupports(feature, timeout));
   }
   EventLoop& loop = node_.loop;
   pb::Request call;

@@ -4,6 +4,7 @@
 #include "protocol/admin.pb.h"
 #include "protocol/cluster_options.h"
 #include "protocol/leader_finder.h"
+#include "protocol/required_feature.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "runtime/semaphore.h"
@@ -26,7 +27,7 @@ class AdminClient {
 
  private:
   Task<StatusOr<std::shared_ptr<Channel>>> GetChannel(Time deadline);
-  Task<Status> CheckSupportsThreeCopies(Duration timeout);
+  Task<Status> CheckSupports(RequiredFeature feature, Duration timeout);
 
   Node node_;
   LeaderFinder finder_;

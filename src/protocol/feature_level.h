@@ -13,8 +13,9 @@ inline constexpr FeatureLevel kFeatureLevelV03 = 0;
 inline constexpr FeatureLevel kFeatureLevelV04 = 1;
 inline constexpr FeatureLevel kFeatureLevelV05 = 2;
 inline constexpr FeatureLevel kFeatureLevelV06 = 3;
+inline constexpr FeatureLevel kFeatureLevelV07 = 4;
 // A peer below this level is refused. The earlier levels occur only in stored data.
 inline constexpr FeatureLevel kMinFeatureLevel = kFeatureLevelV05;
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV06;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV07;
 
 }  // namespace petal

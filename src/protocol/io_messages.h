@@ -133,7 +133,8 @@ struct IoReply {
   static constexpr uint16_t kBlockLimitMask = 63;
   static constexpr uint32_t kHeavySegmentBlocks = 32;
   // The store needs the blocks that this write has replaced, so the owner should send the watermark
-  // as soon as it has passed the write. From kFeatureLevelV06.
+  // as soon as it has passed the write. Version 0.5.0 takes it for a block limit of a stripe or
+  // more.
   static constexpr uint16_t kNeedsWatermarkFlag = 0x4000;
   static constexpr uint32_t kLoadScale = 65535;
   static constexpr uint64_t kFreeSpaceUnit = 64 * kKiB;
@@ -196,7 +197,7 @@ inline constexpr uint64_t kMaxChangedBlocks = 65536;
 struct FillHeader {
   // The requested blocks before these need no fill. Those after them are not described.
   BlockRange blocks;
-  // Bit i is set if the oldest live layer has no record of block blocks.begin + i.
+  // Bit i is set if a live layer has no record of block blocks.begin + i, or a tombstone.
   uint64_t absent_mask = 0;
 };
 

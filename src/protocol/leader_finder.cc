@@ -122,9 +122,11 @@ ChannelList LeaderFinder::ListChannels() const {
 
 void LeaderFinder::ReportSilentLeader() {
   pb::Request request;
-  request.mutable_suspect()->set_address(GetLeaderAddress());
+  const std::string& address = GetLeaderAddress().empty() ? hinted_address_ : GetLeaderAddress();
+  if (address.empty()) return;
+  request.mutable_suspect()->set_address(address);
   for (const auto& [path, connection] : connections_) {
-    if (path.first != GetLeaderAddress()) connection.channel->Notify(request);
+    if (path.first != address) connection.channel->Notify(request);
   }
 }
 
@@ -191,7 +193,7 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
             search->leader_address = address;
           } else if (!hint.leader_address().empty()) {
             search->follower_address = address;
-            search->hinted_address = hint.leader_address();
+            search->hinted_address = hinted_address_ = hint.leader_address();
           }
         } else if (absl::IsUnauthenticated(channel->GetCloseReason())) {
           search->refusal = absl::UnauthenticatedError(fmt::format(

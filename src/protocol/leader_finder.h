@@ -64,6 +64,7 @@ class LeaderFinder {
   bool IsNeedlessRelay(const Channel& channel) const;
 
   // Tells the other metadata servers, on the kept connections, that the leader does not answer.
+  // Before the first leader has been found, that is the one which a follower has named.
   void ReportSilentLeader();
 
   // Scales `timeout` as Timing::ScaleLeaderTimeout does, and adds twice the longest recent round
@@ -122,6 +123,8 @@ class LeaderFinder {
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   Route route_;
+  // The last leader that a follower has named.
+  std::string hinted_address_;
   // Route::tunnel_proxy of the present and earlier routes, by their first metadata server.
   std::map<std::string, std::shared_ptr<Channel>> tunnel_proxies_;
   std::shared_ptr<Channel> offered_tunnel_;

@@ -152,6 +152,13 @@ void LeaderLink::RequestHeartbeat() {
   if (wake_) wake_(true);
 }
 
+void LeaderLink::ReportUnreachedLeader() {
+  if (!finder_.GetLeaderAddress().empty()) return;
+  silence_timer_.StartIfIdle(node_.GetTiming().election_timeout / 4, [this] {
+    if (finder_.GetLeaderAddress().empty()) finder_.ReportSilentLeader();
+  });
+}
+
 void LeaderLink::SendUrgent(const pb::Request& request) {
   if (!is_subscribed_) return;
   const Time send_time = node_.loop.GetTime();

@@ -72,6 +72,9 @@ class LeaderLink {
 
   // Sends a request that the leader answers at once, and looks for a new leader if it does not.
   void SendUrgent(const pb::Request& request);
+  // Replaces SendUrgent before the first session, when a successor already has waiting requests.
+  // Tells the followers if their leader does not answer.
+  void ReportUnreachedLeader();
 
   // Ends the present session, because what the node registers has changed.
   void RegisterAgain();

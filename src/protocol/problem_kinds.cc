@@ -54,6 +54,11 @@ constexpr ProblemDefinition kDefinitions[] = {
     {kWritesMissing, "writes_missing", kCritical, kStorage,
      "Disk {disk} lacks acknowledged writes that device {device} of {node} still holds",
      "Stop its guest, and follow the runbook's section on conflicting histories."},
+    {kRestoreUnfinished, "restore_unfinished", kCritical, kLeader,
+     "A rollback or incremental import of disk {disk} has stopped unfinished, so it cannot be "
+     "attached; its undo snapshot is {detail}",
+     "Run that command again, or `petal snapshot rollback` to the undo snapshot that `petal disk "
+     "show {disk}` names."},
     {kGatewayDown, "gateway_down", kCritical, kLeader,
      "Disk {disk} is attached to {node}, which is not connected",
      "Start or reconnect the gateway; if no guest uses it, run `petal disk detach {disk} --gateway "

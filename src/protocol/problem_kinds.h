@@ -33,6 +33,7 @@ enum class ProblemKind {
   kBlocksUnavailable,
   kCopiesDiffer,
   kWritesMissing,
+  kRestoreUnfinished,
   kGatewayDown,
   kAttachmentOutdated,
   kDiskOutOfSpace,

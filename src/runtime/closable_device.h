@@ -39,6 +39,9 @@ class ClosableDevice final : public Device {
     return IsClosed() || device_->HasNativeDurableWrite();
   }
   bool HasBandwidthLimit() const override { return !IsClosed() && device_->HasBandwidthLimit(); }
+  bool HasPendingOperation() const override {
+    return !IsClosed() && device_->HasPendingOperation();
+  }
   bool SupportsDiscard() const override { return !IsClosed() && device_->SupportsDiscard(); }
   void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {
     if (AdmitOperation(on_done)) device_->Discard(offset, length, std::move(on_done));

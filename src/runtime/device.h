@@ -18,11 +18,13 @@ namespace petal {
 // the new data.
 //
 // A write or flush fails with ResourceExhausted if the file system or thin pool under the device is
-// full. The caller may then repeat all writes that are not yet durable.
+// full. The caller may then repeat all writes that are not yet durable. A failed flush or durable
+// write may have discarded them, and no other flush reports that.
 class Device {
  public:
   virtual ~Device() = default;
 
+  // Like every method but the destructor, it does not wait for the device.
   virtual uint64_t GetSize() const = 0;
 
   virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
@@ -54,6 +56,9 @@ class Device {
   // starts after the callback. Fails with Unimplemented if the device refuses all discards. One
   // call at a time.
   virtual void Discard(uint64_t /*offset*/, uint64_t /*length*/, StatusCallback /*on_done*/) {}
+
+  // Whether the destructor would wait.
+  virtual bool HasPendingOperation() const { return false; }
 
   // A decorator adds its own metrics and those of the device that it wraps.
   virtual void ReportMetrics(MetricSink& /*sink*/, const MetricLabels& /*labels*/) const {}

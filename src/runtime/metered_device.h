@@ -20,6 +20,7 @@ class MeteredDevice final : public Device {
   void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   bool HasNativeDurableWrite() const override { return device_->HasNativeDurableWrite(); }
   bool HasBandwidthLimit() const override { return device_->HasBandwidthLimit(); }
+  bool HasPendingOperation() const override { return device_->HasPendingOperation(); }
   bool SupportsDiscard() const override { return device_->SupportsDiscard(); }
   void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override;
   void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override;

@@ -32,6 +32,7 @@ class RateLimitedDevice final : public Device {
   }
 
   bool HasBandwidthLimit() const override { return limit_.bytes_per_second != 0; }
+  bool HasPendingOperation() const override { return device_->HasPendingOperation(); }
   bool SupportsDiscard() const override { return device_->SupportsDiscard(); }
 
   void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {

@@ -13,7 +13,13 @@ namespace petal {
 class BlobTable {
  public:
   // Stored on devices.
-  enum Index : uint32_t { kDisks = 0, kBackup = 1, kRemovals = 2, kAnnouncementTargets = 3 };
+  enum Index : uint32_t {
+    kDisks = 0,
+    kBackup = 1,
+    kRemovals = 2,
+    kAnnouncementTargets = 3,
+    kRequests = 4
+  };
 
   static constexpr uint32_t kKeyCount = kSegmentBlockLimit / BlockStore::kMaxTransferBlocks;
 

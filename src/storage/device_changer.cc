@@ -104,8 +104,10 @@ void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
 
 // Closing a device waits for its operations, so a hung one would block the thread.
 Task<> DeviceChanger::CloseWhenIdle(LocalStore& store) {
-  while (store.GetMonitor().HasPendingOperation()) co_await Sleep(loop_, kIdlePollInterval);
-  store.GetDevice().closable_layer->Close();
+  ClosableDevice& device = *store.GetDevice().closable_layer;
+  while (store.GetMonitor().HasPendingOperation() || device.HasPendingOperation())
+    co_await Sleep(loop_, kIdlePollInterval);
+  device.Close();
   spdlog::info("device {} is closed", store.GetDevice().label);
 }
 

@@ -22,6 +22,9 @@ struct StorageDevice {
   std::unique_ptr<Device> device;  // Destroyed before `store`.
   // A layer of `device` through which all operations of `store` pass.
   ClosableDevice* closable_layer = nullptr;
+  // The term (as the boot) and the epoch (as the counter) of the store's last MapUpdate, in host
+  // memory. May be null.
+  HostCounter* host_update = nullptr;
 };
 
 // The devices of all threads of a storage server.

@@ -28,6 +28,10 @@ constexpr SegmentId kDataTestSegment{kReservedDiskId, std::numeric_limits<uint16
 // The second write extends past a local defect.
 constexpr std::array<BlockRange, 2> kDataTestRanges = {{{0, 16}, {16, 256}}};
 
+uint64_t CountErrors(const StoreStatistics& statistics) {
+  return statistics.checksum_error_count + statistics.data_loss_count;
+}
+
 Status CheckCommitBlock(ByteSpan block) {
   const auto commit = LoadStruct<blockstore::Commit>(block);
   if (commit.magic == blockstore::kCommitMagic || commit.NeedsConfirmation())
@@ -112,7 +116,7 @@ Task<Status> DeviceMonitor::TestDataArea() {
 }
 
 Task<> DeviceMonitor::TestReads() {
-  tested_error_count_ = statistics_.checksum_error_count;
+  tested_error_count_ = CountErrors(statistics_);
   idle_read_->has_failed = false;
   Status status = co_await TestCommitBlocks();
   // An only copy stays in use whatever the result, and needs all of its device's time.
@@ -143,7 +147,7 @@ void DeviceMonitor::StartIdleRead() {
 
 void DeviceMonitor::CheckHealth() {
   const bool has_new_error =
-      statistics_.checksum_error_count != tested_error_count_ || idle_read_->has_failed;
+      CountErrors(statistics_) != tested_error_count_ || idle_read_->has_failed;
   if ((has_new_error || !read_error_.ok()) && tasks_.GetTaskCount() == 0) tasks_.Spawn(TestReads());
   Status health = device_.store->GetHealth();
   const Duration timeout = context_.node.GetTiming().device_timeout;

@@ -72,7 +72,7 @@ class DeviceMonitor {
   int pending_test_count_ = 0;
   // The result of the last TestReads.
   Status read_error_;
-  // StoreStatistics::checksum_error_count at the start of that test.
+  // The errors in the StoreStatistics at the start of that test.
   uint64_t tested_error_count_ = 0;
   const std::shared_ptr<IdleRead> idle_read_ = std::make_shared<IdleRead>();
   TaskScope tasks_;

@@ -1,5 +1,6 @@
 #include "storage/gateway_connection.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/coverage.h"
@@ -133,7 +134,7 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
                     record_mask ? GetStructBytes(header) : GetStructBytes(reply), payload);
 }
 
-std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
+std::optional<std::string> ListExtents(Replica& replica, const IoRequest& request, ByteSpan data) {
   if (ListsChanges(request)) return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
@@ -227,7 +228,7 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
 
 Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                          Time arrival_time) {
-  pending_bytes_ += GetDeferredBytes(request, data);
+  AddPendingBytes(store, GetDeferredBytes(request, data));
   return [self = shared_from_this(), &store, request,
           copy = std::vector<uint8_t>(data.begin(), data.end()),
           arrival_time] { self->ResumeRequest(store, request, copy, arrival_time, IoResult::kOk); };
@@ -245,7 +246,7 @@ bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoReq
                                 self->ResumeRequest(store, request, copy, arrival_time,
                                                     pin.ok() ? IoResult::kOk : IoResult::kRetry);
                               });
-  pending_bytes_ += GetDeferredBytes(request, data);
+  AddPendingBytes(store, GetDeferredBytes(request, data));
   return true;
 }
 
@@ -253,7 +254,7 @@ void GatewayConnection::WaitForBaseBlocks(Replica& replica, const IoRequest& req
                                           Time arrival_time) {
   LocalStore& store = replica.GetStore();
   StartPollingIfAsked(store, request);
-  pending_bytes_ += GetDeferredBytes(request, data);
+  AddPendingBytes(store, GetDeferredBytes(request, data));
   replica.GetPatchQueue().Enqueue(
       request, data,
       [self = shared_from_this(), &store, arrival_time](const IoRequest& write, ByteSpan blocks) {
@@ -263,7 +264,7 @@ void GatewayConnection::WaitForBaseBlocks(Replica& replica, const IoRequest& req
 
 void GatewayConnection::ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                       Time arrival_time, IoResult result) {
-  pending_bytes_ -= GetDeferredBytes(request, data);
+  RemovePendingBytes(store, GetDeferredBytes(request, data));
   const auto channel = channel_.lock();
   if (channel == nullptr || !channel->IsOpen()) return;
   if (result == IoResult::kOk) {
@@ -325,9 +326,11 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kRead:
     case IoOperation::kPrepareFill:
       return Read(*replica, request, flags, arrival_time);
-    case IoOperation::kListExtents:
-      return SendReply(channel, store, {tag, result, flags},
-                       AsBytes(ListExtents(*replica, request, data)));
+    case IoOperation::kListExtents: {
+      const std::optional<std::string> extents = ListExtents(*replica, request, data);
+      if (!extents) return SendReply(channel, store, {tag, IoResult::kRetry});
+      return SendReply(channel, store, {tag, result, flags}, AsBytes(*extents));
+    }
     case IoOperation::kRenewLease:
       return SendReply(channel, store, {tag, result, flags}, AsBytes(ReserveSpace(*store, data)));
     case IoOperation::kWrite:
@@ -387,7 +390,7 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
     operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
   };
   if (request.tag.operation == IoOperation::kPrepareFill) {
-    return PrepareFill(store.GetBlocks(), replica.GetId(), blocks, std::move(on_done));
+    return PrepareFill(replica, blocks, std::move(on_done));
   }
   store.GetBlocks().Read(replica.GetId(), request.layer, blocks, std::move(on_done));
 }
@@ -396,7 +399,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
                                                                const IoRequest& request,
                                                                uint16_t flags, Time arrival_time) {
   const uint32_t byte_count = GetChargedBytes(request);
-  pending_bytes_ += byte_count;
+  AddPendingBytes(store, byte_count);
   const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count);
   store.GetActivity().RecordRequest(request.tag.segment);
@@ -413,7 +416,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
 void GatewayConnection::FinishOperation(const Operation& operation, IoResult result,
                                         ByteSpan payload) {
   LocalStore& store = *operation.store;
-  pending_bytes_ -= operation.byte_count;
+  RemovePendingBytes(store, operation.byte_count);
   const Time now = store.GetContext().node.loop.GetTime();
   if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now);
   store.GetLoadMeter().EndRequest(now, operation.byte_count);
@@ -423,7 +426,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   if (operation.tag.operation == IoOperation::kRead) {
     store.GetLoadMeter().RecordReadLatency(now - operation.ticket.start_time);
   }
-  if (result == IoResult::kDataLoss) ++statistics.checksum_error_count;
+  if (result == IoResult::kDataLoss) ++statistics.data_loss_count;
   const uint32_t block_limit =
       std::min(store.GetScheduler().EndRequest(operation.ticket) * FairScheduler::kUnitBlocks,
                IoReply::kHeavySegmentBlocks);
@@ -437,9 +440,37 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   }
 }
 
-void GatewayConnection::UpdateFlowControl(Channel& channel) const {
+void GatewayConnection::AddPendingBytes(const LocalStore& store, size_t byte_count) {
+  pending_bytes_ += byte_count;
+  store_pending_bytes_[&store] += byte_count;
+}
+
+void GatewayConnection::RemovePendingBytes(const LocalStore& store, size_t byte_count) {
+  pending_bytes_ -= byte_count;
+  store_pending_bytes_[&store] -= byte_count;
+}
+
+void GatewayConnection::UpdateFlowControl(Channel& channel) {
   channel.SetHandlerBytes(pending_bytes_);
-  channel.SetReadingPaused(pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes);
+  const bool is_paused = pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes;
+  channel.SetReadingPaused(is_paused);
+  if (!is_paused) return keepalive_timer_.Cancel();
+  ScheduleKeepalive();
+}
+
+void GatewayConnection::ScheduleKeepalive() {
+  keepalive_timer_.StartIfIdle(stores_.GetNode().GetTiming().suspicion_timeout / 2, [this] {
+    const auto channel = channel_.lock();
+    if (channel == nullptr || !channel->IsOpen()) return;
+    // Such requests may never end. The silence makes the gateway open another connection.
+    const bool waits_for_failed_device = std::ranges::any_of(
+        store_pending_bytes_,
+        [](const auto& entry) { return entry.second != 0 && !entry.first->GetHealth().ok(); });
+    // Every release ignores a response that matches no call.
+    if (!waits_for_failed_device && channel->GetQueuedBytes() == 0)
+      channel->SendMessage(FrameType::kResponse, pb::Response());
+    ScheduleKeepalive();
+  });
 }
 
 }  // namespace petal

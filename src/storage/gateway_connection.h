@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 
@@ -56,11 +58,17 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
                            Time arrival_time);
   void FinishOperation(const Operation& operation, IoResult result, ByteSpan payload);
-  void UpdateFlowControl(Channel& channel) const;
+  void AddPendingBytes(const LocalStore& store, size_t byte_count);
+  void RemovePendingBytes(const LocalStore& store, size_t byte_count);
+  void UpdateFlowControl(Channel& channel);
+  // Sends keepalives while reading is paused, because the gateway's pings then get no answer.
+  void ScheduleKeepalive();
 
   StoreSet& stores_;
   std::weak_ptr<Channel> channel_;
   size_t pending_bytes_ = 0;
+  absl::flat_hash_map<const LocalStore*, size_t> store_pending_bytes_;
+  Timer keepalive_timer_{stores_.GetNode().loop};
 };
 
 }  // namespace petal

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -20,7 +21,10 @@ LocalStore::LocalStore(StorageContext& context, StorageDevice device)
           context, device_, load_, properties_, statistics_,
           [this] { return CountOnlyCopies() != 0; }, [this] { scheduler_.FlushQueues(); }),
       scheduler_(context.node.loop, load_, *this),
-      repair_budget_(context.node.loop, load_) {}
+      repair_budget_(context.node.loop, load_) {
+  GetBlocks().SetDamageHandler(
+      std::bind_front(&IntegrityReporter::RecordDamagedBlock, &integrity_reporter_));
+}
 
 LocalStore::~LocalStore() = default;
 
@@ -273,8 +277,10 @@ bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
                                      ? 0
                                      : quota_.GetGrantedBytes(context_.node.loop.GetEventTime());
   const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
-  return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
-         (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill);
+  const double fill = GetUsedFraction();
+  // Most of a grant stays unused, so it only has to fit, and may take the space above the limit.
+  return fill > (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill) ||
+         fill + static_cast<double>(granted_bytes) / capacity_bytes > kMaxTombstoneFill;
 }
 
 Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {

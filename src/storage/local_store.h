@@ -53,6 +53,7 @@ class LocalStore final : private FairScheduler::Backend {
   // peer. A destroyed frame makes all of them need a witness.
   void AllowIntentLog();
   void ApplyLayers(DiskId disk, const LayerSet& layers);
+  void DeleteReplica(SegmentId segment);
   void DeleteDisk(DiskId disk);
   // Deletes the replicas that a complete map of `epoch` omits.
   void DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch);
@@ -113,7 +114,6 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Updates the parts of a heartbeat that take O(replicas).
   void ScanReplicas();
-  void DeleteReplica(SegmentId segment);
   // Of the device or of the server's memory, whichever is fuller.
   double GetUsedFraction() const;
 

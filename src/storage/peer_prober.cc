@@ -10,10 +10,10 @@ constexpr Duration kIdleTimeout = 60s;
 Task<bool> PeerProber::VerifyAddress(std::string address) {
   if (IsVerified(address)) co_return true;
   const std::shared_ptr<Channel> leader = leader_.GetChannel();
-  if (!leader) co_return false;
+  if (!leader) co_return earlier_addresses_.contains(address);
   const pb::Request request = MakeProbe(address);
   const CallResult result = co_await leader->Call(request, node_.GetTiming().probe_timeout);
-  co_return result.ok() && result->is_reachable();
+  co_return result.ok() ? result->is_reachable() : earlier_addresses_.contains(address);
 }
 
 Task<> PeerProber::Probe(pb::Probe probe, bool is_verified, Responder responder) {
@@ -22,6 +22,7 @@ Task<> PeerProber::Probe(pb::Probe probe, bool is_verified, Responder responder)
   if (!is_verified) {
     co_return responder.SendStatus(absl::NotFoundError("no known storage server has this address"));
   }
+  earlier_addresses_.insert(address);
   pb::Response response;
   response.set_is_reachable(false);
   const pb::Request ping = MakePing(probe.is_padded() ? kPathTestBytes : 0);

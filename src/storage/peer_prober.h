@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/leader_link.h"
@@ -37,6 +38,8 @@ class PeerProber {
   Node& node_;
   const LeaderLink& leader_;
   std::map<std::string, Peer> peers_;
+  // Every address that has been in `peers_`. They count as verified while no leader answers.
+  std::set<std::string> earlier_addresses_;
   TaskScope tasks_;
 };
 

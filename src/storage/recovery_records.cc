@@ -1,5 +1,6 @@
 #include "storage/recovery_records.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "storage/store_inventory.h"
@@ -40,11 +41,11 @@ RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<voi
 }
 
 void RecoveryRecords::AddStore(LocalStore& store) {
-  store_records_.push_back(
-      {.store = store,
-       .disk_table = {node_.loop, store.GetBlocks(), BlobTable::kDisks},
-       .backup_table = {node_.loop, store.GetBlocks(), BlobTable::kBackup},
-       .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals}});
+  store_records_.push_back({.store = store,
+                            .disk_table = {node_.loop, store.GetBlocks(), BlobTable::kDisks},
+                            .backup_table = {node_.loop, store.GetBlocks(), BlobTable::kBackup},
+                            .removal_table = {node_.loop, store.GetBlocks(), BlobTable::kRemovals},
+                            .request_table = {node_.loop, store.GetBlocks()}});
   tasks_.Spawn(LoadRemovals(store_records_.back()));
 }
 
@@ -116,10 +117,13 @@ void RecoveryRecords::WriteRemovals(StoreRecords& records) {
 }
 
 void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
+  if (update.is_complete()) requests_.clear();
+  for (const pb::RequestRecord& record : update.requests()) AppendRequestRecord(requests_, record);
   for (StoreRecords& records : store_records_) {
     if (records.store.GetId() == 0) continue;
     UpdateHints(records, update);
     UpdateHistory(records, update);
+    records.request_table.MarkChanges(update);
     for (const uint64_t serial : update.revoked_serials()) {
       records.have_removals_changed |= records.revoked_serials.insert(serial).second;
     }
@@ -161,20 +165,33 @@ void RecoveryRecords::DropAbsentDisks(StoreRecords& records) {
   }
 }
 
-void RecoveryRecords::WriteChanges(StoreRecords& records) {
+bool RecoveryRecords::WriteChanges(StoreRecords& records) {
   WriteRemovals(records);
+  // Otherwise the repetition of a forgotten request could destroy what these disk records add.
+  if (!records.request_table.WriteChanges(requests_)) return false;
   std::erase_if(records.changed_keys, [&](uint32_t key) {
     pb::DiskRecords message;
     for (const auto& [id, record] : records.disks[key]) message.add_records(record);
     if (message.records().empty()) records.disks.erase(key);
     return records.disk_table.PutValue(key, message.SerializeAsString()).ok();
   });
+  return records.changed_keys.empty() && !records.have_removals_changed;
 }
 
-void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, Responder responder) {
+void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, const pb::Hello& peer,
+                                    Responder responder) {
   for (StoreRecords& records : store_records_) {
     if (records.store.IsRetired() || records.store.GetBlocks().GetUuid() != request.store_uuid())
       continue;
+    // An older release would fence the stores, and then fail to read the state that it has built.
+    const FeatureLevel level = records.store.GetProperties().GetRecoveryHints().feature_level();
+    if (peer.feature_level() < level) {
+      const std::string reason = fmt::format(
+          "the cluster uses feature level {}, but {} supports only level {}; upgrade it", level,
+          peer.name(), peer.feature_level());
+      spdlog::warn("refusing a metadata recovery: {}", reason);
+      return responder.SendStatus(absl::FailedPreconditionError(reason));
+    }
     if (request.lists_only_segments()) return responder.Send(ListSegments(records.store));
     return tasks_.Spawn(AnswerRequest(records, request, std::move(responder)));
   }
@@ -197,11 +214,16 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   } else if (request.has_fence_epoch() || request.has_list_inventory()) {
     if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
     status = co_await ListInventory(records, *result.mutable_inventory());
+  } else if (request.has_drop_replicas()) {
+    if (records.store.GetIncarnation() != 0) {
+      co_return responder.SendStatus(absl::FailedPreconditionError("the device is not fenced"));
+    }
+    for (const pb::SegmentId& id : request.drop_replicas().ids())
+      records.store.DeleteReplica(Decode(id));
   } else {
     // An update that concerned none of its disks is otherwise recorded lazily.
     records.store.GetProperties().Save();
-    WriteChanges(records);
-    if (!records.changed_keys.empty() || records.have_removals_changed) {
+    if (!WriteChanges(records)) {
       status = absl::ResourceExhaustedError("the device has not stored its last map update");
     }
   }
@@ -237,6 +259,7 @@ Task<Status> RecoveryRecords::ListInventory(StoreRecords& records, pb::StoreInve
     // The disk's other stores have a copy of a damaged record.
     if (value.ok()) inventory.mutable_disks()->MergeFromString(*value);
   }
+  co_await records.request_table.ListRecords(inventory);
   co_return store.GetHealth();
 }
 

@@ -8,13 +8,14 @@
 
 #include "protocol/channel.h"
 #include "storage/blob_table.h"
+#include "storage/request_table.h"
 #include "storage/store_set.h"
 
 namespace petal {
 
 // Keeps on each store what a recovery of the global state needs: the records of the disks that have
-// a replica there, deletions, revocations, past terms, the servers of all stores, and any backup
-// that the leader sends. See docs/metadata-recovery.md.
+// a replica there, deletions, revocations, requests, past terms, the servers of all stores, and any
+// backup that the leader sends. See docs/metadata-recovery.md.
 class RecoveryRecords {
  public:
   // `on_fenced` must end the session with the leader.
@@ -29,7 +30,8 @@ class RecoveryRecords {
   void SaveRevocations();
   // Drops the records of disks that have left a store, and repeats failed writes.
   void Sweep();
-  void HandleRequest(const pb::RecoveryRequest& request, Responder responder);
+  void HandleRequest(const pb::RecoveryRequest& request, const pb::Hello& peer,
+                     Responder responder);
 
  private:
   struct StoreRecords {
@@ -37,6 +39,7 @@ class RecoveryRecords {
     BlobTable disk_table;
     BlobTable backup_table;
     BlobTable removal_table;
+    RequestTable request_table;
     // The serialized records, grouped by their key in `disk_table`.
     std::map<uint32_t, std::map<DiskId, std::string>> disks;
     std::set<uint32_t> changed_keys;
@@ -55,7 +58,8 @@ class RecoveryRecords {
   static void UpdateHistory(StoreRecords& records, const pb::MapUpdate& update);
   static void WriteRemovals(StoreRecords& records);
   static void DropAbsentDisks(StoreRecords& records);
-  static void WriteChanges(StoreRecords& records);
+  // Returns whether every change is written.
+  bool WriteChanges(StoreRecords& records);
   Task<> AnswerRequest(StoreRecords& records, pb::RecoveryRequest request, Responder responder);
   void FenceStore(LocalStore& store, Epoch epoch);
   Task<Status> ListInventory(StoreRecords& records, pb::StoreInventory& inventory);
@@ -63,6 +67,7 @@ class RecoveryRecords {
   Node& node_;
   StoreSet& stores_;
   std::function<void()> on_fenced_;
+  RequestRecords requests_;
   std::deque<StoreRecords> store_records_;
   TaskScope tasks_;
 };

@@ -59,8 +59,9 @@ uint64_t SpaceQuota::GetWritableBytes() {
   const auto used_bytes = static_cast<double>(usage.used_bytes);
   const double data_bytes = used_bytes - static_cast<double>(extra_bytes_);
   const double max_fill = has_extended_fill_ ? kMaxExtendedWriteFill : kMaxWriteFill;
+  max_capacity_bytes_ = std::max(max_capacity_bytes_, usage.capacity_bytes);
   const double writable_bytes =
-      std::min(max_fill * static_cast<double>(usage.capacity_bytes) - used_bytes,
+      std::min(max_fill * static_cast<double>(max_capacity_bytes_) - used_bytes,
                static_cast<double>(limit_bytes_) - data_bytes);
   return static_cast<uint64_t>(std::max(0.0, writable_bytes));
 }

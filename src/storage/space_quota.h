@@ -70,6 +70,9 @@ class SpaceQuota {
   uint64_t extra_bytes_ = 0;
   uint64_t counted_used_bytes_ = 0;
   uint64_t reported_used_bytes_ = 0;
+  // Recovery records lower the capacity after its registration. With a lower limit than the leader
+  // assumes, a write would fail while the leader sees no reason to move data.
+  uint64_t max_capacity_bytes_ = blocks_.GetUsage().capacity_bytes;
   absl::flat_hash_set<const void*> connections_;
   // None is empty.
   std::vector<Reservation> reservations_;

@@ -9,6 +9,7 @@
 #include "protocol/leader_link.h"
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
+#include "storage/clock_reporter.h"
 #include "storage/device_changer.h"
 #include "storage/gateway_connection.h"
 #include "storage/peer_prober.h"
@@ -232,7 +233,8 @@ class StorageNode final : public StorageServer,
 
   void ApplyRegistration(LocalStore& store, const pb::ServerRegistration::Store& result,
                          uint64_t installation_id) {
-    store.GetProperties().SetRegistration(result.id(), result.incarnation());
+    store.GetProperties().SetRegistration(result.id(), result.incarnation(),
+                                          result.is_rolled_back());
     store.GetProperties().SetInstallationId(installation_id);
     if (result.id() != 0) return device_changer_.HandleRegistration(store, absl::OkStatus());
     const std::string removal = "was removed from the cluster; format it to use it again";
@@ -303,6 +305,7 @@ class StorageNode final : public StorageServer,
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
+        AddClockReports(node_, handlers);
         handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
         handlers.on_tunnel = std::bind_front(&StorageNode::ConnectForGateway, this);
         return handlers;
@@ -366,14 +369,15 @@ class StorageNode final : public StorageServer,
     if (relayed->has_list_missed() || relayed->has_list_tail() || relayed->has_fetch_records()) {
       return HandlePeerRequest(*relayed, std::move(responder), channel.GetPeer().name());
     }
-    DispatchLeaderRequest(*relayed, std::move(responder));
+    DispatchLeaderRequest(channel, *relayed, std::move(responder));
   }
 
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
-    DispatchLeaderRequest(request, Responder(channel, request));
+    DispatchLeaderRequest(channel, request, Responder(channel, request));
   }
 
-  void DispatchLeaderRequest(const pb::Request& request, Responder responder) {
+  void DispatchLeaderRequest(const Channel& channel, const pb::Request& request,
+                             Responder responder) {
     if (request.has_seal()) {
       tasks_.Spawn(SealReplicas(request.seal(), std::move(responder)));
     } else if (request.has_catch_up()) {
@@ -400,7 +404,7 @@ class StorageNode final : public StorageServer,
       tasks_.Spawn(AnswerIndexQuery(request.measure_snapshots(), std::move(responder),
                                     AnswerMeasureSnapshots));
     } else if (request.has_recovery()) {
-      recovery_records_.HandleRequest(request.recovery(), std::move(responder));
+      recovery_records_.HandleRequest(request.recovery(), channel.GetPeer(), std::move(responder));
     } else if (request.has_measure_load()) {
       tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },

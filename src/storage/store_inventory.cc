@@ -50,9 +50,13 @@ pb::StoreInventory::Replica DescribeStoredReplica(LocalStore& store, SegmentId s
   description.set_end_block(blocks.FindRecordBounds(segment).end_block);
   AddGenerationEnds(blocks, segment, description);
   const Replica* replica = store.FindReplica(segment);
-  if (replica != nullptr && !replica->IsSealed()) {
-    EncodeInto(replica->GetView().config, *description.mutable_config());
-  }
+  if (replica == nullptr) return description;
+  const SegmentConfig& config = replica->GetView().config;
+  if (!replica->IsSealed()) EncodeInto(config, *description.mutable_config());
+  const ReplicaEntry* entry = config.FindReplica(store.GetId());
+  description.set_is_admitted(entry != nullptr &&
+                              entry->incarnation >=
+                                  store.GetProperties().GetRecoveryHints().incarnation());
   return description;
 }
 

@@ -37,7 +37,7 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
   add_gauge("storage_capacity_bytes", "Space for block data on the device.", usage.capacity_bytes);
   add_counter("storage_repair_bytes_total", "Bytes copied to the device from other servers.",
               store.GetRepairBytes());
-  add_counter("storage_checksum_errors_total", "Reads of data that was damaged or unreadable.",
+  add_counter("storage_checksum_errors_total", "Blocks that were found damaged or unreadable.",
               statistics.checksum_error_count);
   add_counter("storage_defragmented_bytes_total", "Bytes moved within the device.",
               store.GetBlocks().GetDefragmentedBytes());

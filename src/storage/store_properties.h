@@ -22,11 +22,12 @@ class StoreProperties {
   // Loads the properties and records a new boot. Fails if the store belongs to another cluster or
   // server.
   Status BeginBoot();
-  // These two are valid once the boot is durable.
+  // These two are valid once the boot is durable. A rolled-back store starts the host counter only
+  // at its registration, because until then nothing else refutes the device's other images.
   void StartHostCounter();
   pb::RegisterServer::Store DescribeBoot() const;
   // Does nothing after EndBoot.
-  void SetRegistration(StoreId id, Epoch incarnation);
+  void SetRegistration(StoreId id, Epoch incarnation, bool is_refuted_by_leader = false);
   // Ends the incarnation for good, and marks the boot as complete. Any image with that mark holds
   // every write of the boot.
   void EndBoot();
@@ -62,6 +63,9 @@ class StoreProperties {
   void Save();
 
  private:
+  // Returns whether the device lacks commits, and no leader has recorded that.
+  bool IsRolledBack() const;
+
   const StorageContext& context_;
   const StorageDevice& device_;
   pb::StoreProperties message_;

@@ -72,10 +72,9 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     store->GetBlocks().EnableIndexCompaction();
     if (update.feature_level() >= kFeatureLevelV06) store->LimitIndexMemory();
     store->GetBlocks().EnableDefragmentation();
-    if (update.feature_level() >= kFeatureLevelV06) {
-      store->AllowIntentLog();
-      store->GetBlocks().EnableReplacedBlocks();
-    }
+    if (update.feature_level() >= kFeatureLevelV06) store->AllowIntentLog();
+    store->GetBlocks().EnableReplacedBlocks();
+    if (update.feature_level() >= kFeatureLevelV07) store->GetBlocks().EnableCommitPairs();
     const auto is_stored = [&](const pb::DiskLayers& disk) {
       return HoldsDisk(*store, disk.disk());
     };

@@ -21,6 +21,8 @@ class StoreSet {
 
   const std::vector<std::unique_ptr<LocalStore>>& GetStores() const { return stores_; }
 
+  Node& GetNode() const { return context_.node; }
+
   LocalStore& AddStore(StorageDevice device);
   // Removes `store` from the set. Its requests may still refer to it, so it stays allocated.
   void RetireStore(LocalStore& store);

@@ -16,6 +16,7 @@ from cell_data import BLOCK_SIZE
 from recorder import Recorder
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "integration"))
+import gateway_settings as gateway_settings  # noqa: E402, F401
 import local_cluster as local_cluster  # noqa: E402
 
 # Lets the device writes of a paused process finish before its files are copied.

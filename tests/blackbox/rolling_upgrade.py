@@ -4,9 +4,9 @@ import signal
 from pathlib import Path
 
 from local_faults import FaultInjector
-from node_control import local_cluster
+from node_control import gateway_settings, local_cluster
 
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = 4
 FAULTS_PER_UPGRADED_NODE = 2
 # These use no command that needs FEATURE_LEVEL.
 MIXED_FAULT_NAMES = [
@@ -46,6 +46,8 @@ def upgrade_nodes(cluster: MixedCluster, injector: FaultInjector, index_memory: 
         print(f"upgrading {node}", flush=True)
         with nodes.stop_nodes("upgrade", [node], signal.SIGTERM):
             cluster.old_nodes.remove(node)
+            if node in nodes.gateways:
+                gateway_settings.configure_gateway(cluster, node, nbd_multi_conn="true")
             if index_memory and node in nodes.storage_servers:
                 nodes.limit_index_memory(node, index_memory)
         nodes.wait_until_healthy()

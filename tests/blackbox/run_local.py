@@ -24,7 +24,7 @@ from joint_copy_faults import JOINT_COPY_FAULT_NAMES
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
 from namespace_cluster import NamespaceCluster, enter_private_network
-from node_control import NodeControl, local_cluster
+from node_control import NodeControl, gateway_settings, local_cluster
 from partition_faults import PARTITION_FAULT_NAMES, PartitionInjector
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
@@ -69,6 +69,9 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.is_upgrading = isinstance(cluster, MixedCluster)
+    if not recorder.is_upgrading:
+        gateway_settings.enable_multi_conn(cluster)
+        nodes.wait_until_healthy()
     if arguments.index_memory:
         # With the default of 32 slots, each replica's index would be too small for a leaf.
         recorder.create_options = ["--slots", "4"]

@@ -1,4 +1,4 @@
-"""Marks the tests of the issues in docs/known-issues.md."""
+"""Marks the tests of the known issues of the README, and of docs/known-issues.md."""
 
 import pytest
 

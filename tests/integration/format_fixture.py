@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import KIB, MIB, LocalCluster, reserve_ports, wait_until
+from machine_reboot import clear_host_memory
 from nbd_io import BLOCK_SIZE, connect_nbd
 
 ARCHIVE_PATH = Path(__file__).with_name("format-1.tar.xz")
@@ -50,6 +51,8 @@ def manage_stopped_cluster(directory: Path) -> Iterator[LocalCluster]:
         cluster.manage("down")
         for node in NODES:
             cluster.erase_data(node)
+            # The archives come from another machine, and this one's memory would refute them.
+            clear_host_memory(cluster, node)
         cluster.config_path.write_text(re.sub(
             r"(?m)^cluster_id = .*", f'cluster_id = "{CLUSTER_ID}"',
             cluster.config_path.read_text()))

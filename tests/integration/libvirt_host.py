@@ -94,12 +94,15 @@ class LibvirtHost:
             print(f"--- the end of {path}\n{path.read_text(errors='replace')[-3000:]}")
 
 
+def build_backports_command() -> list[str]:
+    """Returns the prefix that runs a command with QEMU 10 and libvirt 11."""
+    run_checked(GUEST_SOURCES / "download-backports", BACKPORTS_DIRECTORY)
+    return ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() != 0 else []),
+            str(GUEST_SOURCES / "overlay-packages"), str(BACKPORTS_DIRECTORY)]
+
+
 def build_daemon_command(uses_backports: bool, uid: int | None) -> list[str]:
-    command = []
-    if uses_backports:
-        run_checked(GUEST_SOURCES / "download-backports", BACKPORTS_DIRECTORY)
-        command += ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() != 0 else []),
-                    str(GUEST_SOURCES / "overlay-packages"), str(BACKPORTS_DIRECTORY)]
+    command = build_backports_command() if uses_backports else []
     if uid is not None:
         command += ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups"]
     # libvirtd needs an entry in /etc/passwd, and as root it would use the system's directories.

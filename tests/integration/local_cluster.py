@@ -17,14 +17,19 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PETAL_BINARY = Path(os.environ.get("PETAL_BINARY", REPOSITORY / "build/petal")).resolve()
-RELEASED_VERSIONS = ("0.3.0", "0.4.0", "0.5.0")
+RELEASED_VERSIONS = ("0.3.0", "0.4.0", "0.5.0", "0.6.0")
+MAX_FEATURE_LEVEL = 4
 FIRST_PORT = int(os.environ.get("PETAL_TEST_FIRST_PORT", "12000"))
 PORTS_PER_CLUSTER = 40
 PORT_RANGE_COUNT = 25
 # Detects a hang. It is not a speed target.
 TIMEOUT_SECONDS = 180
 # A long command prints these once it has run for a second.
-PROGRESS_LINE = r"[A-Z][a-z]+ing[^:\n]*: .+\n"
+COPY_TITLE = "Comparing|Converting|Exporting|Flattening|Importing|Rolling back to|Scrubbing"
+SIZE = r"[\d.]+ [KMGTP]?i?B"
+PROGRESS_LINE = (
+    rf"(?:{COPY_TITLE}) [^:\n]+: {SIZE}(?: of {SIZE})?, {SIZE}/s(?:, about \S+ \w+ left)?\n"
+    r"|(?:(?:Converting|Draining|Removing) [^:\n]+|Waiting): .+\n")
 CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")
 
 KIB = 1 << 10

@@ -6,11 +6,12 @@ import os
 import subprocess
 import sys
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import cinderclient.client
+import psutil
 from cinderclient.contrib.noauth import CinderNoAuthPlugin
 from keystoneauth1.exceptions import ConnectFailure
 from keystoneauth1.session import Session
@@ -42,18 +43,31 @@ osapi_volume_listen_port = {cinder_port}
 glance_api_servers = http://127.0.0.1:{glance_port}
 verify_glance_signatures = disabled
 scheduler_driver_init_wait_time = 1
-scheduler_max_attempts = 1
 periodic_fuzzy_delay = 0
 backend_stats_polling_interval = 3
 periodic_interval = 1
 service_down_time = 600
 quota_volumes = -1
+allow_compression_on_image_upload = true
 cinder_internal_tenant_project_id = {project}
 cinder_internal_tenant_user_id = {project}
 [petal]
 petal_config = {cluster_config}
 petal_credential = {directory}/petal.pem
 max_over_subscription_ratio = 1000
+"""
+# Runs the package's program, with the delays of Cloud.hold_command.
+COMMAND_WRAPPER = """#!/bin/sh
+wait_while_held() {{
+  while words=$(cat "$HOME/hold-$1" 2>/dev/null); do
+    case "$2" in *"$words"*) touch "$HOME/held"; sleep 0.05 ;; *) return ;; esac
+  done
+}}
+wait_while_held before "$*"
+{root}/usr/bin/petal "$@"
+exit_code=$?
+wait_while_held after "$*"
+exit $exit_code
 """
 GLANCE_CONFIG = COMMON_CONFIG + """
 bind_host = 127.0.0.1
@@ -64,6 +78,8 @@ config_file = {programs}/paste.ini
 flavor =
 [glance_store]
 filesystem_store_datadir = {directory}/images
+[image_format]
+container_formats = bare,compressed
 """
 
 
@@ -101,6 +117,8 @@ class Cloud(contextlib.ExitStack):
         run_checked("cpack", "--config", PETAL_BINARY.parent / "CPackConfig.cmake", "-B", directory)
         self.root = directory / "root"
         run_checked("dpkg", "--extract", *directory.glob("*.deb"), self.root)
+        (directory / "petal").write_text(COMMAND_WRAPPER.format(root=self.root))
+        (directory / "petal").chmod(0o755)
         self.cinder_port = self.enter_context(reserve_ports())
         self.glance_port = self.cinder_port + 1
         # Like Nova, the client has a service token. Otherwise Cinder would ask Nova at each detach.
@@ -109,19 +127,45 @@ class Cloud(contextlib.ExitStack):
             additional_headers={"X-Service-Roles": "service"})
         self.cinder = cinderclient.client.Client("3.68", session=session)
 
-    def start_cinder(self, **backend_options: object) -> None:
+    def start_cinder(self, scheduler_attempt_count: int = 1, **backend_options: object) -> None:
         """Starts it with the configuration of docs/openstack.md, and `backend_options`."""
         def has_pool() -> Any:
-            assert process.poll() is None, "Cinder exited"
+            assert self.cinder_process.poll() is None, "Cinder exited"
             with contextlib.suppress(ConnectFailure):
                 return self.cinder.pools.list()
 
-        self.cluster.run("credential", "issue", "provisioner", "cinder",
-                         "--output", self.directory / "petal.pem")
-        process = self._start_service(
+        if not (self.directory / "petal.pem").exists():
+            self.cluster.run("credential", "issue", "provisioner", "cinder",
+                             "--output", self.directory / "petal.pem")
+        self.cinder_process: subprocess.Popen[str] = self._start_service(
             "cinder", "".join(list_code_blocks("ini", "openstack")) + CINDER_CONFIG
-            + "".join(f"{name} = {value}\n" for name, value in backend_options.items()))
+            + "".join(f"{name} = {value}\n" for name, value in backend_options.items())
+            + f"[DEFAULT]\nscheduler_max_attempts = {scheduler_attempt_count}\n")
         wait_until(has_pool, "the scheduler knows the back end")
+
+    def kill_cinder(self) -> None:
+        """Also kills the commands that it runs, as systemd would."""
+        process = psutil.Process(self.cinder_process.pid)
+        process.suspend()
+        for member in [*process.children(recursive=True), process]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                member.kill()
+        self.cinder_process.wait()
+
+    @contextlib.contextmanager
+    def hold_command(self, moment: str, words: str) -> Iterator[Callable[[], None]]:
+        """Delays the driver "before" or "after" each command with `words`, until the block ends.
+
+        Yields a function that waits until a command is held.
+        """
+        held_path, hold_path = self.directory / "held", self.directory / f"hold-{moment}"
+        held_path.unlink(missing_ok=True)
+        hold_path.with_suffix(".new").write_text(words)
+        hold_path.with_suffix(".new").rename(hold_path)
+        try:
+            yield lambda: wait_until(held_path.exists, f"the driver runs `{words}`")
+        finally:
+            hold_path.unlink()
 
     def start_glance(self) -> None:
         """Does not wait. create_image does."""
@@ -158,7 +202,7 @@ class Cloud(contextlib.ExitStack):
             process = self.enter_context(subprocess.Popen(
                 [*prefix, sys.executable, f"{PROGRAM_DIRECTORY}/{name}.py", *arguments], text=True,
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, cwd=self.directory,
-                env={"PATH": f"{self.root}/usr/bin:/usr/bin:/bin", "HOME": str(self.directory),
+                env={"PATH": f"{self.directory}:/usr/bin:/bin", "HOME": str(self.directory),
                      "PYTHONPATH": str(self.root / PYTHON_PACKAGES), "PYTHONWARNINGS": "ignore"}))
         self.callback(lambda: print(f"--- the end of the log of {name}\n"
                                     f"{self.read_log(name)[-6000:]}"))
@@ -168,15 +212,19 @@ class Cloud(contextlib.ExitStack):
     def read_log(self, program_name: str = "run_cinder") -> str:
         return (self.directory / f"{program_name}.log").read_text(errors="replace")
 
-    def create_image(self, path: Path, disk_format: str) -> Any:
+    def create_image(self, path: Path, disk_format: str, container_format: str = "bare") -> Any:
         """Returns its ID."""
         wait_until(lambda: "wsgi starting up" in self.read_log("run_glance"), "Glance listens")
         url = f"http://127.0.0.1:{self.glance_port}/v2/images"
-        properties = {"disk_format": disk_format, "container_format": "bare"}
+        properties = {"disk_format": disk_format, "container_format": container_format}
         image_id = Session().post(url, json=properties).json()["id"]
         Session().put(f"{url}/{image_id}/file", data=path.read_bytes(),
                       headers={"Content-Type": "application/octet-stream"})
         return image_id
+
+    def download_image(self, image_id: str, path: Path) -> None:
+        url = f"http://127.0.0.1:{self.glance_port}/v2/images/{image_id}/file"
+        path.write_bytes(Session().get(url).content)
 
     def create_volume(self, size: int = 1, **options: object) -> Any:
         return wait_for_status(self.cinder.volumes.create(size, **options))

@@ -6,6 +6,7 @@ import socket
 
 import pytest
 
+from gateway_settings import configure_gateway, enable_multi_conn
 from local_cluster import MIB, PORTS_PER_CLUSTER
 from nbd_io import BLOCK_SIZE, connect_nbd, open_nbd, send_read, send_write
 from raw_nbd import DISCONNECT, SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
@@ -13,16 +14,14 @@ from raw_nbd import DISCONNECT, SUCCESS_REPLY, WRITE, connect_raw, encode_reques
 OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
-@pytest.fixture(params=["unix", "tcp-multi-conn"])
+@pytest.fixture(params=["unix", "tcp"])
 def uri(request, new_cluster):
-    """A disk on gateway-0, in a cluster with two gateways."""
+    """A disk on gateway-0, in a cluster with two gateways that allow several writers."""
     new_cluster.create("--gateways", 2)
     if request.param != "unix":
-        config = new_cluster.directory / "gateway-0/node.toml"
         port = new_cluster.base_port + PORTS_PER_CLUSTER - 2
-        option = "" if request.param == "tcp" else "nbd_multi_conn = true\n"
-        config.write_text(f'nbd_address = "127.0.0.1:{port}"\n' + option + config.read_text())
-        new_cluster.manage("start-node", "gateway-0")
+        configure_gateway(new_cluster, nbd_address=f'"127.0.0.1:{port}"')
+    enable_multi_conn(new_cluster)
     return new_cluster.create_attached_disk("disk", "1G")
 
 
@@ -89,27 +88,3 @@ def test_all_connections_write_and_read_one_block_together(uri):
         requests += [send_read(handle, 0, BLOCK_SIZE) for handle in handles]
         for request in requests:
             assert request.wait_for_reply() and request.get_data() == NEW_BLOCK
-
-
-@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
-@pytest.mark.parametrize("has_written", [False, True])
-def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri, has_written):
-    with connect_raw(uri) as proxy_output, connect_raw(uri) as client:
-        if has_written:
-            write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
-        write_block(client, 0, NEW_BLOCK)
-        with contextlib.suppress(ConnectionError):
-            proxy_output.sendall(encode_request(WRITE, 0, OLD_BLOCK))
-            assert receive_bytes(proxy_output, len(SUCCESS_REPLY)) != SUCCESS_REPLY
-    with connect_nbd(uri) as handle:
-        assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
-
-
-@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
-def test_reader_does_not_supersede_the_writer(uri):
-    with connect_nbd(uri) as source, connect_nbd(uri) as destination:
-        assert not source.can_multi_conn()
-        for data in (OLD_BLOCK, NEW_BLOCK):
-            source.pwrite(data, 0)
-            assert destination.pread(BLOCK_SIZE, 0) == data
-        destination.pwrite(OLD_BLOCK, 0)

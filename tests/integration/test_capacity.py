@@ -5,6 +5,7 @@ import random
 import nbd
 import pytest
 
+from gateway_settings import enable_multi_conn
 from local_cluster import MIB, PETAL_BINARY, run_process, wait_until
 from nbd_io import PATTERN_LENGTH, STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
 
@@ -26,6 +27,7 @@ def has_stripes(uri, seed, start, end):
 
 def test_allocated_zeros_on_a_full_cluster_replace_data_or_change_nothing(new_cluster):
     new_cluster.create("--device-size", "64M", server_count=2)
+    enable_multi_conn(new_cluster)
     uri = new_cluster.create_attached_disk("disk", "1G")
     length = fill_disk(uri, seed=1)
     with connect_nbd(uri) as handle:

@@ -70,7 +70,7 @@ def test_detach_never_disconnects_a_client_that_races_with_it(cluster):
 
     cluster.run("disk", "create", "a", "--size", "1G")
     with ThreadPoolExecutor(1) as executor:
-        for _ in range(5):
+        for _ in range(10):
             connect_until_detached(cluster.attach_disk("a"), executor.submit(
                 wait_until, lambda: get_detach_error_code(cluster, "a") is None, "it is detached"))
 

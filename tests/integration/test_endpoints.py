@@ -45,7 +45,7 @@ def run_stale_qemu(cluster):
     """Connects QEMU to "disk". The block ends that attachment, so QEMU's next write must fail."""
     options = shlex.split(cluster.attach_disk("disk", "--format", "qemu"))[1]
     command = ["qemu-io", "--image-opts",
-               options.replace("reconnect-delay=600", SHORT_RECONNECT_DELAY)]
+               options.replace("reconnect-delay=630", SHORT_RECONNECT_DELAY)]
     with subprocess.Popen(command, text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as process:
         def start_write():

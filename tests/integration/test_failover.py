@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from gateway_settings import enable_multi_conn
 from local_cluster import wait_until
 from nbd_io import write_pattern
 from verified_load import DISK_SIZE, REGION_SIZE, VerifiedLoad
@@ -112,6 +113,7 @@ def test_paused_server_is_bypassed_and_rejoins(new_cluster, uris, record_propert
 
 
 def test_the_load_detects_foreign_data(cluster):
+    enable_multi_conn(cluster)
     uri = cluster.create_attached_disk("disk", DISK_SIZE)
     with pytest.raises(AssertionError, match="wrong read"), VerifiedLoad([uri]) as load:
         load.wait_for_progress()

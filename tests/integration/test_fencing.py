@@ -6,6 +6,7 @@ import signal
 import nbd
 import pytest
 
+from gateway_settings import enable_multi_conn
 from local_cluster import wait_until
 from nbd_io import (BLOCK_SIZE, PATTERN_LENGTH, STRIPE_SIZE, has_pattern, open_nbd, send_read,
                     send_write, write_pattern)
@@ -25,6 +26,7 @@ def pause_without_map_updates(cluster, *nodes):
 def test_force_fences_a_paused_gateway(new_cluster, is_metadata_paused):
     cluster = new_cluster
     cluster.create("--gateways", 2)
+    enable_multi_conn(cluster)
     old_uri = cluster.create_attached_disk("disk", "64M")
     reader, writer = open_nbd(old_uri), open_nbd(old_uri)
     write_pattern(old_uri, seed=1)

@@ -2,7 +2,6 @@
 
 import os
 import random
-import re
 import signal
 import tempfile
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from gateway_settings import configure_gateway
 from handover_proxy import STEPS, start_handover
 from local_cluster import (MIB, PETAL_BINARY, PORTS_PER_CLUSTER, TIMEOUT_SECONDS, get_petal_error,
                            get_release_binary, is_process_running, run_checked, run_petal,
@@ -21,13 +21,6 @@ from pipelined_load import PipelinedLoad
 from raw_nbd import (EXPORT_INFO_LENGTH, READ, SUCCESS_REPLY, WRITE, connect_until_greeting,
                      encode_negotiation, encode_request, receive_bytes)
 from verified_load import DISK_SIZE, VerifiedLoad
-
-
-def configure_gateway(cluster, **settings):
-    """Changes the node configuration, without a restart. The values are TOML."""
-    path = cluster.directory / "gateway-0/node.toml"
-    for key, value in settings.items():
-        path.write_text(f"{key} = {value}\n" + re.sub(f"(?m)^{key} =.*", "", path.read_text()))
 
 
 def issue_gateway_credential(cluster):
@@ -124,12 +117,13 @@ def test_superseded_tcp_connection_stays_fenced(cluster):
     superseded, writer, successor = open_nbd(uri), open_nbd(uri), open_nbd(uri)
     writer.pwrite(b"1", 0)
     cluster.hand_over_gateway()
+    # The writes do not overlap, so only their connections' roles refuse them.
     with pytest.raises(nbd.Error):
-        superseded.pwrite(b"0", 0)
-    successor.pwrite(b"2", 0)
+        superseded.pwrite(b"0", 1)
+    successor.pwrite(b"2", 2)
     with pytest.raises(nbd.Error):
         writer.pwrite(b"1", 0)
-    assert successor.pread(1, 0) == b"2"
+    assert successor.pread(3, 0) == b"1\x002"
 
 
 def test_handover_needs_no_metadata_server(cluster):
@@ -202,6 +196,23 @@ def test_old_process_continues_if_its_successor_dies(cluster, runtime_directory,
         assert cluster.get_pid("gateway-0") == old_pid and is_process_running(old_pid)
         cluster.hand_over_gateway()
     run_checked("nbdinfo", uris[0])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_before_the_commit_ends_only_the_successor(cluster, runtime_directory,
+                                                          signal_number):
+    old_pid = cluster.get_pid("gateway-0")
+    with connect_nbd(cluster.create_attached_disk("a", DISK_SIZE)) as handle:
+        for step in STEPS[1:-1]:
+            with start_handover(cluster, runtime_directory) as proxy:
+                proxy.forward_until(step)
+                proxy.successor.send_signal(signal_number)
+                # The old process may kill it first, after its own timeout.
+                assert proxy.successor.wait(TIMEOUT_SECONDS) in (
+                    (1,) if step == "prepared" else (1, -signal.SIGKILL))
+            handle.pwrite(step.encode(), 0)
+    assert "cannot take over: this process is being stopped" in cluster.read_log("gateway-0")
+    assert cluster.get_pid("gateway-0") == old_pid and is_process_running(old_pid)
 
 
 def test_old_process_kills_a_successor_that_hangs(cluster, runtime_directory):

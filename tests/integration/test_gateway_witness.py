@@ -3,6 +3,7 @@
 import shutil
 
 from local_cluster import wait_until
+from machine_reboot import clear_host_memory
 from nbd_io import has_pattern, write_pattern
 
 
@@ -21,6 +22,8 @@ def test_restarted_gateway_refuses_an_old_metadata_image(new_cluster, tmp_path):
     uri = cluster.create_attached_disk("disk", "64M")
     write_pattern(uri, seed=1)
     stop_all_nodes(cluster)
+    # Otherwise the member's host would reveal the image before the gateway does.
+    clear_host_memory(cluster, "metadata-0")
     shutil.rmtree(data_directory)
     (tmp_path / "image").rename(data_directory)
 

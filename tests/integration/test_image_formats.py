@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_checked
 
 DATA = random.Random(1).randbytes(MIB)
@@ -64,6 +65,34 @@ def test_encrypted_files_are_refused_with_their_command(cluster, raw_path):
         check_refusal(cluster, path, "the LUKS format")
 
 
+def test_openpgp_message_is_refused_whatever_its_key_type(cluster, raw_path):
+    path = raw_path.with_suffix(".img")
+    # The packet headers of GnuPG 2.2 for a passphrase, an RSA key and an elliptic curve key.
+    session_keys = [b"\x8c\x0d\x04\x09\x03\x02" + DATA[:9], b"\x85\x01\x0c\x03" + DATA[:267],
+                    b"\x84\x5e\x03" + DATA[:93]]
+    for start in [*session_keys, b"".join(reversed(session_keys))]:
+        path.write_bytes((start + b"\xd2\xed\x01" + DATA)[:MIB])
+        check_refusal(cluster, path, "`gpg --decrypt`")
+    path.write_bytes(b"-----BEGIN PGP MESSAGE-----\n\n".ljust(MIB, b"A"))
+    check_refusal(cluster, path, "`gpg --decrypt`")
+
+
+def test_unknown_format_with_a_partial_sector_is_refused(cluster, raw_path):
+    raw_path.write_bytes(IMAGE[:-100])
+    assert "no multiple of 512" in cluster.get_error("disk", "import", raw_path, "vm")
+    cluster.run("disk", "import", raw_path, "vm", "--raw")
+    assert read_disk(cluster, "vm") == IMAGE[:-100] + bytes(100)
+
+
+@mark_known_bug("whole sectors of a raw image without a partition table are a valid image")
+def test_raw_image_that_is_truncated_at_a_sector_is_refused(cluster, raw_path):
+    raw_path.write_bytes(IMAGE[:-512])
+    assert "--expected-size" in cluster.get_error("disk", "import", raw_path, "vm",
+                                                  "--expected-size", len(IMAGE))
+    result = run_with_pipes(cluster, "disk", "import", raw_path, "vm")
+    check_promise(result.returncode != 0, "the truncated image is refused")
+
+
 def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_path):
     path = raw_path.with_name("a, b:c.img")
     for name, driver, *options in IMAGE_FORMATS:
@@ -119,6 +148,47 @@ def test_raw_file_system_is_accepted_whatever_its_label(cluster, raw_path):
     run_checked("mkfs.ext4", "-q", "-F", "-L", "zip archive", raw_path)
     cluster.run("disk", "import", raw_path, "vm")
     assert read_disk(cluster, "vm") == raw_path.read_bytes()
+
+
+def make_volume(fields):
+    """Returns IMAGE, with a first block of zeros and each (offset, format, value...) of fields."""
+    image = bytearray(bytes(128 * KIB) + IMAGE[128 * KIB:])
+    for offset, layout, *values in fields:
+        struct.pack_into(layout, image, offset, *values)
+    return image
+
+
+# The fields that give the size of IMAGE.
+SUPERBLOCKS = {
+    "xfs": [(0, ">4sIQ", b"XFSB", 4096, 1024)],
+    "btrfs": [(0x10040, "8s", b"_BHRfS_M"), (0x100d1, "<Q", 4 * MIB)],
+    "f2fs": [(1024, "<I12xI16xQ", 0xf2f52010, 12, 1024)],
+    "fat16": [(11, "<H6xH", 512, 8192), (54, "5s", b"FAT16")],
+    "fat32": [(11, "<H19xI", 512, 8192), (82, "5s", b"FAT32")],
+    "exfat": [(3, "8s", b"EXFAT   "), (72, "<Q28xB", 8192, 9)],
+    "ntfs": [(3, "<8sH27xQ", b"NTFS    ", 512, 8192)],
+    "iso": [(0x8000, "<6s74xI44xH", b"\1CD001", 2048, 2048)],
+    "squashfs": [(0, "<4s24xH10xQ", b"hsqs", 4, 4 * MIB)],
+    "erofs": [(1024, "<I8xB23xI", 0xe0f5e1e2, 12, 1024)],
+    "lvm": [(512, "<8s12xI8s32xQ", b"LABELONE", 32, b"LVM2 001", 4 * MIB)],
+}
+
+
+def test_image_that_is_shorter_than_its_superblock_says_is_refused(cluster, raw_path):
+    run_checked("mkfs.ext4", "-q", "-F", raw_path)
+    images = {name: make_volume(fields) for name, fields in SUPERBLOCKS.items()}
+    images["ext4"] = raw_path.read_bytes()
+    for name, image in images.items():
+        # The zeros before the superblock become a hole.
+        with raw_path.open("wb") as file:
+            start = (len(image) - len(image.lstrip(b"\0"))) // (4 * KIB) * (4 * KIB)
+            file.seek(start)
+            file.write(image[start:-512])
+        check_refusal(cluster, raw_path, f"its superblock needs {len(IMAGE)}")
+        raw_path.write_bytes(image)
+        cluster.run("disk", "import", raw_path, name)
+    raw_path.write_bytes(images["ext4"][:-512])
+    cluster.run("disk", "import", raw_path, "vm", "--raw")
 
 
 def test_gpt_with_sectors_of_4_kib_gives_the_size(cluster, raw_path):

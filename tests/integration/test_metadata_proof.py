@@ -50,10 +50,11 @@ def test_old_image_without_a_witness_waits(new_cluster: LocalCluster, tmp_path: 
         cluster.stop_node(node)
     shutil.copytree(data_directory, tmp_path / "image")
     cluster.manage("start-node", "metadata-0")
+    wait_for_status(cluster, "server trust")
+    cluster.run("server", "trust", "metadata-0")
     cluster.run("disk", "create", "later", "--size", "1M", "--ring-of", "disk")
     write_pattern(uri, seed=2)
-    cluster.stop_node("metadata-0")
-    power_off(cluster, "metadata-1", "storage-1", "gateway-0")
+    power_off(cluster, "metadata-0", "metadata-1", "storage-1", "gateway-0")
     shutil.rmtree(data_directory)
     (tmp_path / "image").rename(data_directory)
     start_all_except(cluster, "metadata-1", "storage-1")
@@ -112,6 +113,23 @@ def test_killed_processes_need_no_witness(new_cluster: LocalCluster, metadata_co
         new_cluster.stop_node(node)
     start_all_except(new_cluster, *lost_nodes)
     assert_serves(new_cluster)
+
+
+def test_gateway_restart_loop_keeps_the_proof(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1, server_count=2)
+    create_written_disk(cluster)
+    for node in cluster.list_nodes():
+        cluster.stop_node(node)
+    [lock_path] = (cluster.directory / "gateway-0").rglob("instances")
+    for _ in range(17):
+        last_instance = lock_path.read_text().split()[-1]
+        cluster.manage("start-node", "gateway-0")
+        wait_until(lambda: lock_path.read_text().split()[-1:] not in ([], [last_instance]),
+                   "the gateway has recorded its instance")
+        cluster.stop_node("gateway-0")
+    start_all_except(cluster, "storage-1")
+    cluster.run("disk", "list")
 
 
 @pytest.mark.parametrize("lost_node", ["metadata-0", "storage-0"])

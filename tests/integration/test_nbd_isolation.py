@@ -12,6 +12,7 @@ from urllib.parse import unquote
 
 import pytest
 
+from gateway_settings import enable_multi_conn
 from local_cluster import KIB, MIB, PETAL_BINARY, run_process, wait_until
 from nbd_io import write_pattern
 from verified_load import VerifiedLoad
@@ -62,6 +63,7 @@ def get_peak_memory(pid):
     pytest.param(encode_request(WRITE, MIB) + bytes(MIB), True, True, id="write-flood"),
 ])
 def test_bad_client_is_isolated(cluster, request_bytes, repeats, reads_replies):
+    enable_multi_conn(cluster)
     bad_uri = cluster.create_attached_disk("bad", "64M")
     write_pattern(bad_uri, seed=1, length=MIB)
     gateway_pid = cluster.get_pid("gateway-0")

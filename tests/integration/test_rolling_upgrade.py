@@ -1,4 +1,4 @@
-"""Upgrades 0.5.0 one node at a time under verified load, and each release while it is stopped."""
+"""Upgrades 0.5.0 and 0.6.0 node by node under verified load, and each release while stopped."""
 
 import itertools
 import os
@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from local_cluster import (PETAL_BINARY, RELEASED_VERSIONS, get_release_binary, run_checked,
-                           wait_until)
+from local_cluster import (MAX_FEATURE_LEVEL, PETAL_BINARY, RELEASED_VERSIONS, get_release_binary,
+                           run_checked, wait_until)
 from nbd_io import has_pattern, write_pattern
 from verified_load import DISK_SIZE, VerifiedLoad
 
@@ -68,8 +68,9 @@ class MixedCluster:
 
 
 @pytest.mark.parametrize("order", ORDERS.values(), ids=ORDERS)
-def test_rolling_upgrade_under_load(new_cluster, order):
-    mixed = MixedCluster(new_cluster, get_release_binary("0.5.0"))
+@pytest.mark.parametrize("version", ["0.5.0", "0.6.0"])
+def test_rolling_upgrade_under_load(new_cluster, version, order):
+    mixed = MixedCluster(new_cluster, get_release_binary(version))
     old_level = mixed.get_feature_level()
     idle_uri = mixed.create_attached_disk("idle", "gateway-0")
     write_pattern(idle_uri, seed=1)
@@ -127,7 +128,7 @@ def test_stored_data_of_a_degraded_cluster_opens(new_cluster, version):
     for node in GATEWAYS + METADATA + STORAGE[1:]:
         new_cluster.stop_node(node)
     new_cluster.manage("up")
-    wait_until(lambda: mixed.get_feature_level() == 3, "the feature level rises")
+    wait_until(lambda: mixed.get_feature_level() == MAX_FEATURE_LEVEL, "the feature level rises")
     new_cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
     new_cluster.scrub_disk("disk")
     new_cluster.stop_node("storage-1")

@@ -26,10 +26,14 @@ def create_cluster_with_data(cluster):
 def flip_bits(cluster, node):
     """Damages the stored copies of the blocks at DAMAGED_OFFSETS."""
     pattern = random.Random(1).randbytes(PATTERN_LENGTH)
+    damage_blocks(cluster, node, [pattern[offset:offset + 4 * KIB] for offset in DAMAGED_OFFSETS])
+
+
+def damage_blocks(cluster, node, blocks):
     with open(cluster.directory / node / "data/device-0", "r+b") as file:
         with mmap.mmap(file.fileno(), 0) as device:
-            for offset in DAMAGED_OFFSETS:
-                position = device.find(pattern[offset:offset + 4 * KIB])
+            for block in blocks:
+                position = device.find(block)
                 assert position >= 0
                 device[position + 100] ^= 1
         os.fsync(file.fileno())

@@ -9,6 +9,7 @@ import struct
 import nbd
 import pytest
 
+from libvirt_host import build_backports_command
 from local_cluster import (
     MIB, PORTS_PER_CLUSTER, get_petal_error, run_checked, run_petal, run_process, wait_until)
 from nbd_io import PATTERN_LENGTH, connect_nbd, has_pattern, open_nbd, send_read, write_pattern
@@ -188,8 +189,12 @@ def test_nbd_over_tls(cluster, tmp_path):
 
     _, tls_object, _, blockdev, _, _ = cluster.attach_disk(
         "disk", "--format=qemu", f"--tls-directory={tmp_path}/client").split()
-    run_checked("qemu-io", "--object", tls_object, "--image-opts", blockdev,
-                "-c", "write -P 0x5a 0 8M", "-c", "read -P 0x5a 0 8M")
+    # Most releases of QEMU 7.2 and 10.0 refuse a critical key usage, but their latest ones do not.
+    assert "critical" not in run_checked("openssl", "x509", "-noout", "-ext", "keyUsage",
+                                         "-in", tmp_path / "client/client-cert.pem")
+    for prefix in ([], build_backports_command()):
+        run_checked(*prefix, "qemu-io", "--object", tls_object, "--image-opts", blockdev,
+                    "-c", "write -P 0x5a 0 8M", "-c", "read -P 0x5a 0 8M")
     assert run_checked("nbdinfo", "--size", f"{uri}?tls-certificates={tmp_path}/client").strip() \
         == str(1024 * MIB)
     handle = connect_with_tls(uri, tmp_path / "client")

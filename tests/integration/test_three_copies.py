@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import (MIB, LocalCluster, get_petal_error, get_release_binary,
-                           run_petal, wait_until)
+from local_cluster import (MAX_FEATURE_LEVEL, MIB, LocalCluster, get_petal_error,
+                           get_release_binary, run_petal, wait_until)
 from metrics import sum_metric
 from nbd_io import PATTERN_LENGTH, has_pattern, write_pattern
 from test_capacity import fill_disk, has_stripes
@@ -251,7 +251,7 @@ def test_disk_of_the_previous_release_is_converted_through_a_crash(
         for node in nodes:
             mixed.upgrade_node(node)
             cluster.wait_until_healthy()
-    wait_until(lambda: mixed.get_feature_level() == 3, "the feature level rises")
+    wait_until(lambda: mixed.get_feature_level() == MAX_FEATURE_LEVEL, "the feature level rises")
 
     cluster.run("disk", "set", "vm", "--copies", 3, "--no-wait")
     for node in STORAGE + METADATA + GATEWAYS:

@@ -60,4 +60,5 @@ add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-100 --
 set_tests_properties(simulator_seeds_handovers PROPERTIES ENVIRONMENT PETAL_TEST_HANDOVERS=1)
 # The rules that apply during an upgrade.
 add_test(NAME simulator_seeds_level_2 COMMAND petal_simulator --seeds 1-100 --feature-level 2)
+add_test(NAME simulator_seeds_level_3 COMMAND petal_simulator --seeds 1-100 --feature-level 3)
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)

@@ -1,9 +1,9 @@
 """The Cinder volume driver. A volume is the petal disk of the same name."""
 
 import contextlib
-import os
+import time
 import urllib.parse
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from cinder import context as cinder_context
@@ -12,13 +12,22 @@ from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_utils
 from oslo_config import cfg
 from oslo_log import log
+from oslo_service import loopingcall
 
 from petal_openstack.command import PetalCommand, PetalError
-from petal_openstack.disks import Disks, list_visible_snapshots
+from petal_openstack.connections import Connections
+from petal_openstack.disks import STAGED_PREFIX, Disks, count_descendant_copies
+from petal_openstack.images import download_image, upload_raw_file
 from petal_openstack.settings import DiskSettings, load_settings
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
+MIN_COPY_COUNT = 2
+MAX_FILL_RATIO = 0.99
+PENDING_COPY_TIMEOUT_SECONDS = 600
+# The values of a volume's provider_location while its disks may differ from its volume type.
+RETYPE_MARKER = "petal-retype"
+EXTRA_COPY_MARKER = "petal-extra-copy"
 OPTIONS = [
     cfg.StrOpt("petal_config", default="/etc/petal/petal.toml", help="The cluster configuration."),
     cfg.StrOpt("petal_credential", default="/etc/cinder/petal.pem",
@@ -36,11 +45,33 @@ OPTIONS = [
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 
-def list_attached_hosts(volume: Any) -> list[str]:
-    """Returns the host of each attachment that Cinder has connected, so a host can repeat."""
-    attachments = objects.VolumeAttachmentList.get_all_by_volume_id(
-        cinder_context.get_admin_context(), volume.id)
-    return [attachment.connector["host"] for attachment in attachments if attachment.connector]
+def get_disk_lock(volume_id: str) -> Any:
+    """It serializes what creates, replaces, converts or deletes a volume's disks and snapshots."""
+    return coordination.COORDINATOR.get_lock(f"petal-{volume_id}-disk")
+
+
+def list_snapshots(volume: Any) -> list[Any]:
+    return list(objects.SnapshotList.get_all_for_volume(cinder_context.get_admin_context(),
+                                                        volume.id))
+
+
+def fetch_current_volume(volume: Any) -> Any:
+    """Returns the volume's row, which another request may have changed meanwhile."""
+    return objects.Volume.get_by_id(cinder_context.get_admin_context(), volume.id)
+
+
+def wait_for_pending_copies(volume: Any, disks: Disks) -> None:
+    """Waits for the accepted snapshots and clones of `volume`, which need its present state."""
+    deadline = time.monotonic() + PENDING_COPY_TIMEOUT_SECONDS
+    while (any(snapshot.status == "creating" for snapshot in list_snapshots(volume))
+           or any(not disks.find_disk(clone.name) for clone in objects.VolumeList.get_all(
+               cinder_context.get_admin_context(),
+               filters={"source_volid": volume.id, "status": "creating"}))):
+        if time.monotonic() > deadline:
+            raise exception.InvalidVolume(
+                reason=f"a snapshot or clone is still `creating` after "
+                       f"{PENDING_COPY_TIMEOUT_SECONDS} s")
+        time.sleep(0.5)
 
 
 def load_new_volume_settings(volume: Any) -> DiskSettings:
@@ -63,9 +94,6 @@ def translate_in_use(busy_error: Exception) -> Iterator[None]:
 
 def build_connection_info(volume: Any, uri: str) -> dict[str, Any]:
     parts = urllib.parse.urlsplit(uri)
-    if parts.scheme != "nbd+unix":
-        raise exception.VolumeDriverException(
-            message=f"the gateway's nbd_address must be a unix socket, but is {parts.netloc}")
     return {"driver_volume_type": "petal",
             "data": {"volume_id": volume.id,
                      "socket": urllib.parse.unquote(parts.query.removeprefix("socket=")),
@@ -85,13 +113,49 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         self._petal = PetalCommand(config.petal_config, config.petal_credential,
                                    config.petal_timeout, config.petal_attempt_count)
         self._disks = Disks(self._petal)
+        self._connections = Connections(self._petal, config.petal_qemu_uid)
+        # The volumes whose last retype this process has run, so that it was not interrupted.
+        self._retyped_ids: set[str] = set()
+        self._cleanup_loop: Any = None
 
     @staticmethod
     def get_driver_options() -> list[Any]:
         return OPTIONS
 
     def check_for_setup_error(self) -> None:
-        self._disks.purge_all_disks()
+        self._petal.run("disk", "list")
+        if self._cleanup_loop is None:
+            self._cleanup_loop = loopingcall.FixedIntervalLoopingCall(self._clean_up)
+            self._cleanup_loop.start(cfg.CONF.backend_stats_polling_interval,
+                                     stop_on_exception=False)
+
+    def _clean_up(self) -> None:
+        """Finishes what a crash, an outage or a dependent clone has postponed."""
+        disks = self._petal.run("disk", "list")
+        self._disks.purge_disks(disks)
+        staged_names = {disk["name"] for disk in disks if disk["name"].startswith(STAGED_PREFIX)}
+        filters = {} if staged_names else {"provider_location": [RETYPE_MARKER, EXTRA_COPY_MARKER]}
+        for volume in objects.VolumeList.get_all_by_host(cinder_context.get_admin_context(),
+                                                         self.host, filters=filters):
+            is_staged = STAGED_PREFIX + volume.name in staged_names
+            is_due = volume.provider_location == RETYPE_MARKER or (
+                volume.provider_location == EXTRA_COPY_MARKER
+                and count_descendant_copies(disks, volume.name) <= MIN_COPY_COUNT)
+            if (is_staged or is_due) and (lock := get_disk_lock(volume.id)).acquire(blocking=False):
+                try:
+                    self._clean_up_volume(volume)
+                except exception.CinderException as error:
+                    LOG.warning("Cannot clean up the volume %s: %s", volume.id, error)
+                finally:
+                    lock.release()
+
+    def _clean_up_volume(self, volume: Any) -> None:
+        volume.refresh()
+        self._disks.end_replacement(volume.name)
+        # Cinder stores the new type only after retype has returned.
+        if volume.provider_location and not (volume.status == "retyping"
+                                             and volume.id in self._retyped_ids):
+            self._restore_settings(volume)
 
     def _update_volume_stats(self) -> None:
         config = self.configuration
@@ -101,6 +165,9 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
             LOG.error("The petal cluster does not report its capacity: %s", error)
             status = {}
         usable_bytes = status.get("usable_bytes", 0)
+        data_bytes = status.get("data_bytes", 0)
+        # Cinder's default filters ignore the free space of a back end with thin provisioning.
+        has_space = data_bytes <= MAX_FILL_RATIO * usable_bytes
         self._stats = {
             "volume_backend_name": config.safe_get("volume_backend_name") or "petal",
             "vendor_name": "petal",
@@ -108,88 +175,142 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
             "storage_protocol": "petal",
             "backend_state": "up" if status else "down",
             "total_capacity_gb": usable_bytes / GIB,
-            "free_capacity_gb": max(0, usable_bytes - status.get("data_bytes", 0)) / GIB,
+            "free_capacity_gb": (usable_bytes - data_bytes) / GIB if has_space else 0,
             "reserved_percentage": config.reserved_percentage,
             "max_over_subscription_ratio": volume_utils.get_max_over_subscription_ratio(
                 config.max_over_subscription_ratio, supports_auto=True),
-            "thin_provisioning_support": True,
+            "thin_provisioning_support": has_space,
             "thick_provisioning_support": False,
             "QoS_support": True,
             "multiattach": False,
         }
 
-    def get_default_filter_function(self) -> str:
-        # For thin volumes, Cinder's capacity filter considers only the provisioned size. The
-        # scheduler subtracts each new volume's whole size from `stats`, but not from these.
-        return "capabilities.free_capacity_gb > capabilities.total_capacity_gb / 100"
-
     def create_volume(self, volume: Any) -> None:
         settings = load_new_volume_settings(volume)
-        self._petal.run("disk", "create", volume.name, "--size", volume.size * GIB,
-                        *settings.list_copy_options(), ignored_codes=["already_exists"])
+        with get_disk_lock(volume.id):
+            self._petal.run("disk", "create", volume.name, "--size", volume.size * GIB,
+                            *settings.list_copy_options(), ignored_codes=["already_exists"])
         self._set_limits(volume.name, settings)
 
     def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
         settings = load_new_volume_settings(volume)
-        self._disks.clone_snapshot(f"{snapshot.volume_name}@{snapshot.name}", volume.name,
-                                   settings.list_copy_options())
-        self._finish_clone(volume, settings)
+        with get_disk_lock(volume.id), get_disk_lock(snapshot.volume_id):
+            disk_name = self._disks.locate_snapshot(snapshot.volume_name, snapshot.name)
+            self._disks.clone_snapshot(f"{disk_name}@{snapshot.name}", volume.name,
+                                       settings.list_copy_options())
+        self._finish_clone(volume.name, volume.size, settings)
 
     def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
         settings = load_new_volume_settings(volume)
-        self._disks.clone_disk(src_vref.name, volume.name, settings.list_copy_options())
-        self._finish_clone(volume, settings)
+        with get_disk_lock(volume.id), get_disk_lock(src_vref.id):
+            # An earlier attempt that missed the image cache can have left an empty disk.
+            if (self._disks.find_disk(volume.name)
+                    and fetch_current_volume(volume).status in ("creating", "downloading")):
+                self._disks.delete_disk(volume.name)
+            self._disks.clone_disk(src_vref.name, volume.name, settings.list_copy_options())
+        self._finish_clone(volume.name, volume.size, settings)
 
-    def _finish_clone(self, volume: Any, settings: DiskSettings) -> None:
-        self.extend_volume(volume, volume.size)
-        self._set_limits(volume.name, settings)
-        self._flatten_if_required(volume.name)
+    def _finish_clone(self, name: str, size_gib: int, settings: DiskSettings) -> None:
+        self._grow_disk(name, size_gib)
+        self._set_limits(name, settings)
+        self._flatten_if_required(name)
 
     def _set_limits(self, name: str, settings: DiskSettings) -> None:
         self._petal.run("disk", "limit", name, *(settings.limit_options or ["--clear"]))
 
     def _flatten_if_required(self, name: str) -> None:
         """Flattens a clone that is too deep, or has an ancestor with fewer copies."""
-        disk = self._petal.run("disk", "show", name)
+        disk = self._disks.show_clone(name)
         if (disk["copy_count"] < disk["own_copy_count"]
                 or self._disks.count_ancestors(disk) > self.configuration.petal_max_clone_depth):
             self._disks.flatten_disk(disk)
 
     def delete_volume(self, volume: Any) -> None:
-        with translate_in_use(exception.VolumeIsBusy(volume_name=volume.name)):
-            self._detach_stale_gateways(volume.name)
+        busy_error = exception.VolumeIsBusy(volume_name=volume.name)
+        with get_disk_lock(volume.id), translate_in_use(busy_error):
+            # Without a host, this is the cleanup of a failed creation. Cinder has already sent the
+            # next attempt, whose back end may use the same cluster.
+            if not volume.host and (not self._disks.find_disk(volume.name)
+                                    or fetch_current_volume(volume).host):
+                return
+            # A cascading deletion continues after a busy snapshot.
+            if list_snapshots(volume):
+                raise busy_error
+            self._disks.delete_staged_disk(volume.name)
             self._disks.delete_disk(volume.name)
-        self._delete_staged_image(volume)
+        self._retyped_ids.discard(volume.id)
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
-        self._petal.run("disk", "resize", volume.name, "--size", int(new_size) * GIB)
+        wait_for_pending_copies(volume, self._disks)
+        self._grow_disk(volume.name, int(new_size))
 
-    def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Any) -> bool:
+    def _grow_disk(self, name: str, size_gib: int) -> None:
+        """An extension that Cinder saw fail can have left the disk larger than `size_gib`."""
+        size_bytes = max(size_gib * GIB, self._petal.run("disk", "show", name)["size_bytes"])
+        self._petal.run("disk", "resize", name, "--size", size_bytes)
+
+    def retype(self, context: Any, volume: Any, new_type: Any, diff: Any,
+               host: Any) -> tuple[bool, dict[str, str | None]]:
         settings = load_settings(new_type["id"])
-        try:
-            self._apply_settings(volume.name, settings)
-            self._flatten_if_required(volume.name)
-        except PetalError:
-            self._apply_settings(volume.name, load_settings(volume.volume_type_id))
-            raise
-        return True
+        with get_disk_lock(volume.id):
+            self._retyped_ids.add(volume.id)
+            self._save_marker(volume, RETYPE_MARKER)
+            try:
+                # Cinder stores the marker together with the new type.
+                return True, {"provider_location": self._apply_settings(volume, settings)}
+            except PetalError:
+                self._restore_settings(volume)
+                raise
 
-    def _apply_settings(self, name: str, settings: DiskSettings) -> None:
-        self._set_limits(name, settings)
+    def _restore_settings(self, volume: Any) -> None:
+        self._save_marker(volume, self._apply_settings(volume,
+                                                       load_settings(volume.volume_type_id)))
+
+    def _save_marker(self, volume: Any, marker: str | None) -> None:
+        self.db.volume_update(cinder_context.get_admin_context(), volume.id,
+                              {"provider_location": marker})
+
+    def _apply_settings(self, volume: Any, settings: DiskSettings) -> str | None:
+        """Returns EXTRA_COPY_MARKER if a disk keeps its third copy for a descendant."""
+        self._set_limits(volume.name, settings)
         copy_count = settings.copy_count or self._petal.run("status")["default_copy_count"]
-        self._petal.run("disk", "set", name, "--copies", copy_count, "--no-wait")
+        names = [volume.name, *self._disks.list_replaced_disks(
+            {snapshot.name for snapshot in list_snapshots(volume)})]
+        results = [self._disks.set_copy_count(name, copy_count) for name in names]
+        for name in names:
+            self._flatten_if_required(name)
+        return None if all(results) else EXTRA_COPY_MARKER
 
     def create_snapshot(self, snapshot: Any) -> None:
         self._petal.run("snapshot", "create", f"{snapshot.volume_name}@{snapshot.name}",
                         ignored_codes=["already_exists"])
 
     def delete_snapshot(self, snapshot: Any) -> None:
-        with translate_in_use(exception.SnapshotIsBusy(snapshot_name=snapshot.name)):
+        busy_error = exception.SnapshotIsBusy(snapshot_name=snapshot.name)
+        with get_disk_lock(snapshot.volume_id), translate_in_use(busy_error):
             self._disks.delete_snapshot(snapshot.volume_name, snapshot.name)
 
+    @contextlib.contextmanager
+    def _replace_content(self, volume: Any) -> Iterator[None]:
+        """petal refuses to replace an attached disk, also if Cinder has forgotten the host."""
+        wait_for_pending_copies(volume, self._disks)
+        with get_disk_lock(volume.id):
+            self._disks.end_replacement(volume.name)
+            yield
+
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
-        self._detach_stale_gateways(volume.name)
-        self._petal.run("snapshot", "rollback", f"{volume.name}@{snapshot.name}")
+        with self._replace_content(volume):
+            disk_name = self._disks.locate_snapshot(volume.name, snapshot.name)
+            if disk_name == volume.name:
+                self._petal.run("snapshot", "rollback", f"{disk_name}@{snapshot.name}")
+                return
+            # The snapshot precedes a reimage.
+            settings = load_new_volume_settings(volume)
+            staged_name = self._disks.stage_disk(volume.name, "disk", "clone",
+                                                 *settings.list_copy_options(),
+                                                 f"{disk_name}@{snapshot.name}")
+            self._finish_clone(staged_name, volume.size, settings)
+            self._disks.replace_disk(volume.name)
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
         # A rollback has its own undo snapshot.
@@ -198,86 +319,38 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str,
                              disable_sparse: bool = False) -> None:
         """Replaces the disk by an imported one, so a failed import leaves it unchanged."""
-        self._detach_stale_gateways(volume.name)
-        disk = self._disks.find_disk(volume.name)
-        if disk and list_visible_snapshots(disk):
-            raise exception.InvalidVolume(reason="a volume with snapshots cannot be reimaged")
         settings = load_new_volume_settings(volume)
-        staged_name = self._delete_staged_image(volume)
-        with image_utils.temporary_file() as path:
-            image_utils.fetch_to_raw(context, image_service, image_id, path,
-                                     self.configuration.volume_dd_blocksize, size=volume.size,
-                                     run_as_root=False)
-            os.truncate(path, volume.size * GIB)
-            self._petal.run("disk", "import", path, staged_name, "--raw",
-                            *settings.list_copy_options(), ignored_codes=["already_exists"])
-        self._set_limits(staged_name, settings)
-        self._disks.delete_disk(volume.name)
-        self._petal.run("disk", "rename", staged_name, volume.name)
-
-    def _delete_staged_image(self, volume: Any) -> str:
-        """Returns the name that an imported image has until it replaces the volume's disk."""
-        name = f"image-{volume.name}"
-        self._petal.run("disk", "delete", name, ignored_codes=["not_found"])
-        return name
+        with self._replace_content(volume):
+            with download_image(context, image_service, image_id, volume.size) as arguments:
+                staged_name = self._disks.stage_disk(volume.name, "disk", "import",
+                                                     *settings.list_copy_options(), *arguments)
+            self._petal.run("disk", "resize", staged_name, "--size", volume.size * GIB)
+            self._set_limits(staged_name, settings)
+            self._disks.replace_disk(volume.name)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
                              image_meta: Any) -> None:
         with image_utils.temporary_file() as path:
             self._petal.run("disk", "export", volume.name, path, "--overwrite")
-            volume_utils.upload_volume(context, image_service, image_meta, path, volume,
-                                       run_as_root=False)
+            upload_raw_file(context, image_service, image_meta, path, volume)
 
     def validate_connector(self, connector: Any) -> None:
         if not connector.get("host"):
             raise exception.InvalidConnectorException(missing="host")
 
-    @coordination.synchronized("petal-{volume.id}")  # type: ignore[misc]
     def initialize_connection(self, volume: Any, connector: Any) -> dict[str, Any]:
-        gateway = connector["host"]
-        attached_hosts = list_attached_hosts(volume)
-        self._detach_stale_gateways(volume.name, attached_hosts)
-        # Cinder allows a second host only for the same instance, during its migration.
-        options = ["--shared"] if set(attached_hosts) - {gateway} else []
-        if self.configuration.petal_qemu_uid:
-            options.append(f"--uid={self.configuration.petal_qemu_uid}")
-        try:
-            result = self._petal.run("disk", "attach", volume.name, f"--gateway={gateway}",
-                                     *options)
-            return build_connection_info(volume, result["uri"])
-        except exception.CinderException:
-            # Cinder does not call terminate_connection for an attachment that has failed.
-            if gateway not in attached_hosts:
-                self._detach_gateway(volume.name, gateway)
-            raise
+        return build_connection_info(volume, self._connections.attach_host(volume, connector))
 
-    @coordination.synchronized("petal-{volume.id}")  # type: ignore[misc]
     def terminate_connection(self, volume: Any, connector: Any, **options: Any) -> None:
         """Fences the connector's host, also if it is dead. Without a connector, fences all."""
-        if not connector:
-            disk = self._disks.find_disk(volume.name)
-            for gateway in disk["attachments"] if disk else []:
-                self._detach_gateway(volume.name, gateway)
-        # Two attachments on one host share a socket.
-        elif list_attached_hosts(volume).count(connector["host"]) <= 1:
-            self._detach_gateway(volume.name, connector["host"])
+        if connector:
+            self._connections.detach_host(volume, connector)
+        else:
+            self._connections.detach_all_hosts(volume)
 
     @classmethod
     def clean_volume_file_locks(cls, volume_id: str) -> None:
-        coordination.synchronized_remove(f"petal-{volume_id}")
-
-    def _detach_gateway(self, name: str, gateway: str) -> None:
-        self._petal.run("disk", "detach", name, f"--gateway={gateway}",
-                        ignored_codes=["not_found", "invalid_argument"])
-
-    def _detach_stale_gateways(self, name: str, attached_hosts: Collection[str] = ()) -> None:
-        """Removes the attachments that Cinder does not know. Fails if one of them has a client."""
-        disk = self._petal.run("disk", "show", name, ignored_codes=["not_found"])
-        for gateway in disk["attachments"] if disk else []:
-            if gateway not in attached_hosts:
-                self._petal.run("disk", "detach", name, f"--gateway={gateway}", "--if-unused",
-                                ignored_codes=["not_found", "unavailable"])
-                self._detach_gateway(name, gateway)
+        coordination.synchronized_remove(f"petal-{volume_id}*")
 
     def create_export(self, context: Any, volume: Any, connector: Any) -> None:
         """An attachment is its own export."""

@@ -1,6 +1,7 @@
 """Runs `petal --json`."""
 
 import json
+import os
 import uuid
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from typing import Any
 
 from cinder import exception
 from oslo_concurrency import processutils
+from oslo_config import cfg
 from oslo_log import log
 
 LOG = log.getLogger(__name__)
@@ -50,12 +52,19 @@ class PetalCommand:
     def _run_attempt(self, request_id: str, arguments: list[str]) -> Any:
         try:
             output, _ = processutils.execute(
+                # A command must not outlive this process, whose locks serialize the commands.
+                "setpriv", "--pdeathsig", "KILL",
                 "petal", "--json", "--config", self.config_path,
                 "--credential", self.credential_path, "--timeout", self.timeout_seconds,
-                "--request-id", request_id, *arguments)
+                "--request-id", request_id, *arguments,
+                # `disk import --format` converts there.
+                env_variables={**os.environ, "TMPDIR": cfg.CONF.image_conversion_dir})
         except processutils.ProcessExecutionError as error:
-            raise PetalError(error.stderr.strip().rpartition("\n")[2] or str(error),
-                             parse_error_code(error.stdout)) from None
+            message = error.stderr.strip().rpartition("\n")[2] or str(error)
+            # A missing file gives `not_found` too, which says nothing about a disk or attachment.
+            if self.config_path in message or self.credential_path in message:
+                raise PetalError(message) from None
+            raise PetalError(message, parse_error_code(error.stdout)) from None
         return json.loads(output)
 
 

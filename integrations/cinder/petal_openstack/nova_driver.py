@@ -6,7 +6,7 @@ from lxml import etree
 from nova.virt.libvirt import config
 from nova.virt.libvirt.volume import volume
 
-RECONNECT_DELAY_SECONDS = 600
+RECONNECT_DELAY_SECONDS = 630
 
 
 class PetalDiskConfig(config.LibvirtConfigGuestDisk):  # type: ignore[misc]

@@ -18,7 +18,9 @@ IndexCollector::IndexCollector(EventLoop& loop, const StoreState& state, IndexPa
       slice_size_(slice_size),
       slice_interval_(slice_interval),
       collect_(std::move(collect)),
-      timer_(loop) {
+      timer_(loop) {}
+
+void IndexCollector::ResumeCollections() {
   for (const auto& [segment, replica] : state_.GetReplicas()) {
     if (replica->layers.head > 0) StartCollection(segment);
   }

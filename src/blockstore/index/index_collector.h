@@ -14,10 +14,13 @@ class IndexCollector {
   // Called from the event loop to append a kEraseHidden or kCompact record.
   using CollectFunction = absl::AnyInvocable<void(RecordType, SegmentId, BlockRange)>;
 
-  // A slice has about `slice_size` page layers. Examines every replica that ever had a snapshot,
-  // because a crash may have interrupted its collection.
+  // A slice has about `slice_size` page layers.
   IndexCollector(EventLoop& loop, const StoreState& state, IndexPager& pager, uint64_t slice_size,
                  Duration slice_interval, CollectFunction collect);
+
+  // Examines every replica that ever had a snapshot, because a crash may have interrupted its
+  // collection.
+  void ResumeCollections();
 
   // See BlockStore::EnableIndexCompaction.
   void EnableCompaction();

@@ -118,6 +118,8 @@ Task<> IndexPager::RunRead(std::list<LeafRead>::iterator position) {
   Status status;
   if (result == LeafReadResult::kDeviceFailing) {
     status = MakeLeafError(read.segment, read.entry.blocks);
+    // If the device still stores data, the next attempt can then tell that the leaf is lost.
+    for (Location i = 0; i < kSuperblockCount; ++i) log_.RewriteSuperblock(i);
     backlog_.insert(read.segment);
     backlog_timer_.Cancel();
   } else if (is_lost ? !UseLostLeaf(read) : !UseLeafBlock(read, buffer.GetBlocks(0))) {

@@ -14,6 +14,8 @@ struct CachedLeaf {
   // Its block could not be read, so `index` has kLost records that the log does not hold yet.
   bool is_lost = false;
   uint64_t size = 0;
+  // A very large leaf is not evicted before this time.
+  Time min_eviction_time;
   SegmentId segment;
   LeafEntry entry;
   std::list<CachedLeaf>::iterator position;
@@ -22,7 +24,7 @@ struct CachedLeaf {
 // The resident leaves. It evicts in the order of CLOCK, and only from the event loop.
 class LeafCache {
  public:
-  explicit LeafCache(EventLoop& loop) : eviction_timer_(loop), retry_timer_(loop) {}
+  explicit LeafCache(EventLoop& loop) : loop_(loop), eviction_timer_(loop), retry_timer_(loop) {}
 
   uint64_t GetSize() const { return size_; }
   bool HasSpace() const { return size_ < limit_bytes_ / 2; }
@@ -56,6 +58,7 @@ class LeafCache {
   void RemoveExpiredPins();
   void EvictLeaves();
 
+  EventLoop& loop_;
   std::list<CachedLeaf> leaves_;  // The next to evict is first.
   std::vector<std::pair<SegmentId, IndexPin::weak_type>> pins_;
   uint64_t size_ = 0;

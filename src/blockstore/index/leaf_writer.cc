@@ -245,7 +245,7 @@ bool LeafWriter::AppendLeaf(SegmentId segment) {
     }
   });
   MarkCovered("blockstore.leaf_created");
-  log_.UpgradeFormat(kMaxFormatVersion);
+  log_.UpgradeFormat(kFormatVersionV06);
   CommitLeaves(segment, {&leaf, 1}, locations);
   if (cache_.IsPinned(segment, blocks) || cache_.HasSpace()) CacheLeaf(segment, leaf);
   return true;

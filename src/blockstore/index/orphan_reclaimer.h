@@ -10,10 +10,12 @@ namespace petal::blockstore {
 class OrphanReclaimer {
  public:
   OrphanReclaimer(EventLoop& loop, const StoreState& state, const LogWriter& log, IndexPager& pager)
-      : loop_(loop), state_(state), log_(log), pager_(pager) {
+      : loop_(loop), state_(state), log_(log), pager_(pager) {}
+
+  // Call once after Open.
+  void ResumePass() {
     if (MayHaveOrphans()) SchedulePass();
   }
-
   void SchedulePass();
   // Call for all locations that enter the location set.
   void MarkReachable(std::span<const Location> locations) {

@@ -14,6 +14,8 @@ constexpr size_t kMaxChangedExtentCount = 2048;
 struct PageChanges {
   BlockMask written;
   BlockMask zeroed;
+  // The blocks with a kLost record in either layer, or below.
+  BlockMask lost;
 };
 
 // It ignores the tombstones that hide nothing of the base, which only some replicas keep.
@@ -22,8 +24,10 @@ PageChanges ComparePage(const IndexPage& page, Layer base_layer, Layer layer) {
   BlockMask replaced;
   BlockMask stored;
   BlockMask whiteouts;
+  BlockMask lost;
   for (const PageLayer& page_layer : page.GetLayers()) {
     if (page_layer.layer > layer) break;
+    lost = lost | page_layer.SelectRecords(RecordKind::kLost);
     if (page_layer.layer <= base_layer) {
       base_records = (base_records - page_layer.tombstones) | page_layer.stored;
       continue;
@@ -33,7 +37,7 @@ PageChanges ComparePage(const IndexPage& page, Layer base_layer, Layer layer) {
     whiteouts =
         (whiteouts - page_layer.GetRecordMask()) | page_layer.SelectRecords(RecordKind::kWhiteout);
   }
-  return {stored - whiteouts, ((replaced & base_records) - stored) | whiteouts};
+  return {stored - whiteouts, ((replaced & base_records) - stored) | whiteouts, lost};
 }
 
 // A record is visible from its own layer up to the next record of its block.
@@ -84,6 +88,8 @@ BlockStore::ChangedExtents CompareLayers(const IndexView& index, Layer base_laye
       ++extents.back().blocks.end;
       ++block_count;
     });
+    if (result.lost_blocks.GetCount() == 0 && !(changes.lost & mask).IsEmpty())
+      result.lost_blocks = run_blocks;
     page_layer_count += page.GetLayers().size();
     // A run of several pages has changes only if it has kLost records.
     if (run_blocks.end > first_block + kPageBlockCount &&

@@ -38,7 +38,7 @@ IntentRings AllocateIntentRings(const Superblock& superblock, uint32_t block_cou
   return {};
 }
 
-IntentLog::IntentLog(EventLoop& loop, Device& device, const Superblock& superblock,
+IntentLog::IntentLog(EventLoop& loop, FlushMonitor& device, const Superblock& superblock,
                      const IntentRings& rings, StatusCallback on_done)
     : loop_(loop), device_(device), superblock_(superblock), on_done_(std::move(on_done)) {
   superblock_.intent_rings = rings;
@@ -72,6 +72,7 @@ void IntentLog::WriteBlocks(uint32_t position, uint32_t count, uint64_t batch_nu
     std::memcpy(&second[i * kBlockSize], &first[(count - 1 - i) * kBlockSize], kBlockSize);
   }
   submit_time_ = loop_.GetTime();
+  initial_error_count_ = device_.GetErrorCount();
   needs_flush_ = !device_.HasNativeDurableWrite();
   const auto method = needs_flush_ ? &Device::Write : &Device::WriteDurably;
   const auto write = [&](Location location, ByteSpan blocks) {
@@ -92,6 +93,7 @@ void IntentLog::FinishOperation(const Status& status) {
     return device_.Flush([this](const Status& result) { FinishOperation(result); });
   }
   submit_time_.reset();
+  write_status_.Update(device_.CheckErrorsSince(initial_error_count_));
   const Status result = std::exchange(write_status_, absl::OkStatus());
   if (!result.ok() && head_ == 0) initialized_count_ = 0;
   if (result.ok() && !IsInitialized()) return Initialize();

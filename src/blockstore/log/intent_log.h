@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "blockstore/block_buffer.h"
+#include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/intent_frame.h"
 #include "blockstore/space/free_space_map.h"
-#include "runtime/device.h"
 
 namespace petal::blockstore {
 
@@ -19,8 +19,8 @@ IntentRings AllocateIntentRings(const Superblock& superblock, uint32_t block_cou
 class IntentLog {
  public:
   // `on_done` runs at the end of each Initialize and WriteFrame.
-  IntentLog(EventLoop& loop, Device& device, const Superblock& superblock, const IntentRings& rings,
-            StatusCallback on_done);
+  IntentLog(EventLoop& loop, FlushMonitor& device, const Superblock& superblock,
+            const IntentRings& rings, StatusCallback on_done);
 
   const IntentRings& GetRings() const { return superblock_.intent_rings; }
   bool IsInitialized() const { return initialized_count_ == GetRings().block_count && !IsBusy(); }
@@ -48,7 +48,7 @@ class IntentLog {
   void FinishOperation(const Status& status);
 
   EventLoop& loop_;
-  Device& device_;
+  FlushMonitor& device_;
   Superblock superblock_;
   StatusCallback on_done_;
   uint32_t initialized_count_ = 0;  // Includes the pending write.
@@ -59,6 +59,7 @@ class IntentLog {
   std::optional<Time> submit_time_;
   int pending_count_ = 0;
   bool needs_flush_ = false;
+  uint64_t initial_error_count_ = 0;  // Of device_, before the pending writes.
   Status write_status_;
 };
 

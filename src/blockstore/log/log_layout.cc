@@ -55,6 +55,19 @@ std::optional<Location> LogLayout::GetParityLocation(uint64_t log_block_index) c
   return superblock_.GetFirstParityLocation() + group_index % superblock_.parity_block_count;
 }
 
+std::optional<Location> LogLayout::GetSpareParityLocation(uint64_t log_block_index) const {
+  const Location location = superblock_.spare_parity_locations[log_block_index % GetParityStride()];
+  if (location == 0 || location >= superblock_.block_count) return std::nullopt;
+  return location;
+}
+
+bool LogLayout::IsParityReused(uint64_t log_block_index, uint64_t end_index) const {
+  const uint64_t location_count =
+      parity_locations_.empty() ? superblock_.parity_block_count : parity_locations_.size();
+  const uint64_t distance = GetStripeStart(end_index) - GetStripeStart(log_block_index);
+  return distance / kParityGroupSize + GetParityStride() > location_count;
+}
+
 Extent LogLayout::GetExtent(uint64_t log_block_index, uint64_t max_count) const {
   Extent extent = {GetLocation(log_block_index), 1};
   while (extent.count < max_count &&

@@ -29,6 +29,14 @@ class LogLayout {
   Location GetLocation(uint64_t log_block_index) const;
   // Of the block's parity group. Returns nothing if the store has no parity blocks.
   std::optional<Location> GetParityLocation(uint64_t log_block_index) const;
+  // Of that group's spare block. Returns nothing if the store has none.
+  std::optional<Location> GetSpareParityLocation(uint64_t log_block_index) const;
+  void SetSpareParityLocations(const std::array<Location, kMaxParityStride>& locations) {
+    superblock_.spare_parity_locations = locations;
+  }
+  // Returns whether the group of a block up to `end_index` may have reused the parity block of the
+  // earlier `log_block_index`.
+  bool IsParityReused(uint64_t log_block_index, uint64_t end_index) const;
   uint64_t GetParityStride() const {
     return std::clamp<uint64_t>(superblock_.parity_stride, 1, kMaxParityStride);
   }

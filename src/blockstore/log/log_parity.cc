@@ -33,6 +33,32 @@ Task<StripeParity> ComputeStripeParity(DeviceIo io, const LogLayout& layout, uin
   co_return parity;
 }
 
+Task<std::optional<BlockBytes>> ReconstructFromParity(DeviceIo io, const LogLayout& layout,
+                                                      Location parity_location,
+                                                      uint64_t log_block_index, uint64_t chain) {
+  const uint64_t stride = layout.GetParityStride();
+  const uint64_t stripe_start = layout.GetStripeStart(log_block_index);
+  // The parity may cover any number of the later blocks, also those of a dropped batch. There is a
+  // candidate for each number.
+  std::vector<BlockBytes> candidates(1);
+  co_await ReadIntoParity(io, parity_location, candidates.back());
+  for (uint64_t index = log_block_index + stride; layout.GetStripeStart(index) == stripe_start;
+       index += stride) {
+    candidates.push_back(candidates.back());
+    co_await ReadIntoParity(io, layout.GetLocation(index), candidates.back());
+  }
+  // It omits the earlier blocks that the last recovery did not need.
+  for (uint64_t index = log_block_index;; index -= stride) {
+    for (const BlockBytes& candidate : candidates) {
+      if (DecodeLogBlock(chain, candidate).has_value()) co_return candidate;
+    }
+    if (index < stripe_start + stride) co_return std::nullopt;
+    BlockBytes earlier_block = {};
+    co_await ReadIntoParity(io, layout.GetLocation(index - stride), earlier_block);
+    for (BlockBytes& candidate : candidates) AddToParity(earlier_block, candidate);
+  }
+}
+
 }  // namespace
 
 void AddToParity(ByteSpan block, BlockBytes& parity) {
@@ -67,29 +93,14 @@ Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout
 
 Task<std::optional<BlockBytes>> ReconstructLogBlock(DeviceIo io, const LogLayout& layout,
                                                     uint64_t log_block_index, uint64_t chain) {
-  const std::optional<Location> parity_location = layout.GetParityLocation(log_block_index);
-  if (!parity_location.has_value()) co_return std::nullopt;
-  const uint64_t stride = layout.GetParityStride();
-  const uint64_t stripe_start = layout.GetStripeStart(log_block_index);
-  // The parity may cover any number of the later blocks, also those of a dropped batch. There is a
-  // candidate for each number.
-  std::vector<BlockBytes> candidates(1);
-  co_await ReadIntoParity(io, *parity_location, candidates.back());
-  for (uint64_t index = log_block_index + stride; layout.GetStripeStart(index) == stripe_start;
-       index += stride) {
-    candidates.push_back(candidates.back());
-    co_await ReadIntoParity(io, layout.GetLocation(index), candidates.back());
+  const std::array locations = {layout.GetParityLocation(log_block_index),
+                                layout.GetSpareParityLocation(log_block_index)};
+  std::optional<BlockBytes> block;
+  for (const std::optional<Location>& location : locations) {
+    if (block.has_value() || !location.has_value()) continue;
+    block = co_await ReconstructFromParity(io, layout, *location, log_block_index, chain);
   }
-  // It omits the earlier blocks that the last recovery did not need.
-  for (uint64_t index = log_block_index;; index -= stride) {
-    for (const BlockBytes& candidate : candidates) {
-      if (DecodeLogBlock(chain, candidate).has_value()) co_return candidate;
-    }
-    if (index < stripe_start + stride) co_return std::nullopt;
-    BlockBytes earlier_block = {};
-    co_await ReadIntoParity(io, layout.GetLocation(index - stride), earlier_block);
-    for (BlockBytes& candidate : candidates) AddToParity(earlier_block, candidate);
-  }
+  co_return block;
 }
 
 }  // namespace petal::blockstore

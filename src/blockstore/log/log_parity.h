@@ -5,11 +5,15 @@
 // consecutive log blocks interleaves LogLayout::GetParityStride groups, so that adjacent bad
 // sectors fall into different groups.
 
+#include <map>
+
 #include "blockstore/log/log_layout.h"
 
 namespace petal::blockstore {
 
 using BlockBytes = std::array<uint8_t, kBlockSize>;
+// Blocks that are to be written to the device.
+using BlockRepairs = std::map<Location, BlockBytes>;
 // One block for each group of a stripe.
 using StripeParity = std::vector<BlockBytes>;
 

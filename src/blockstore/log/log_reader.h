@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "blockstore/byte_codec.h"
 #include "blockstore/device_format.h"
@@ -19,9 +18,6 @@ struct CommitBlock {
 
 // Receives a whole record and its log position. Returns false if the record is malformed.
 using RecordVisitor = std::function<bool(uint64_t position, ByteSpan record)>;
-
-// Blocks that are to be written to the device.
-using BlockRepairs = std::map<Location, BlockBytes>;
 
 // Passes the records from `begin` to the end of `last` to `visitor`, in order. Fails with DataLoss
 // if they are damaged, and with Unavailable if the device cannot read them. Unless

@@ -34,6 +34,8 @@ enum class RecordType : uint16_t {
   kFreeOrphans = 25,      // LocationChanges.
   kReplacedImage = 26,    // ReplacedBlocks. It shares a batch with the replica's last kPagesImage.
   kReleaseReplaced = 27,  // The Version up to which the ReplacedBlocks are freed.
+  // Needs format version 4.
+  kReleaseLocations = 28,  // The ascending locations that leave the ReplacedBlocks, and are freed.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.

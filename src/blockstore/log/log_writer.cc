@@ -9,7 +9,7 @@ namespace petal::blockstore {
 constexpr size_t kMaxDurableWriteCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 
-LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
                      const BlockStoreOptions& options, AllocateFunction allocate_overflow_block)
     : loop_(loop),
       device_(device),
@@ -20,12 +20,13 @@ LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
       durable_commit_(store.last.commit),
       open_commit_(store.last.commit),
       sealed_(store.last),
-      log_parity_(store.log_parity),
+      commit_mode_(store.commit_mode),
+      parity_writer_(layout_, store.log_parity, store.last.commit.end.position / kLogPayloadSize),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
       retry_timer_(loop),
       waiter_timer_(loop),
-      intent_log_(loop, device, store.superblock, store.intent_rings,
+      intent_log_(loop, device_, store.superblock, store.intent_rings,
                   [this](const Status& status) { FinishIntentWrite(status); }),
       intent_policy_(loop, options, [this] { ScheduleSubmit(); }) {
   OpenBatch();
@@ -88,20 +89,7 @@ void LogWriter::AppendLogBlock() {
   end.chain = EncodeLogBlock(end.chain, header, log_tail_, block);
   AddUnframedBlock(layout_.GetLocation(index), block);
   log_tail_.clear();
-  const size_t group_index = index % log_parity_.size();
-  AddToParity(block, log_parity_[group_index]);
-  changed_parity_locations_[group_index] = layout_.GetParityLocation(index);
-  if (layout_.GetStripeStart(index + 1) != index + 1) return;
-  AddParityBlocks();
-  std::ranges::fill(log_parity_, BlockBytes());
-}
-
-void LogWriter::AddParityBlocks() {
-  for (size_t index = 0; index < log_parity_.size(); ++index) {
-    if (const auto location = std::exchange(changed_parity_locations_[index], std::nullopt)) {
-      std::ranges::copy(log_parity_[index], batches_.back().metadata.AddBlock(*location).begin());
-    }
-  }
+  parity_writer_.AddLogBlock(index, block);
 }
 
 void LogWriter::UpgradeFormat(uint32_t version) {
@@ -152,7 +140,7 @@ void LogWriter::SealOpenBatch(bool names_frame_position) {
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
   AddSuperblock(batch);
-  AddParityBlocks();
+  parity_writer_.SealBatch();
   sealed_.commit = open_commit_;
   if (names_frame_position) sealed_.commit.SetFramePosition(intent_log_.GetHeadPosition());
   sealed_.log_tail = log_tail_;
@@ -180,9 +168,14 @@ void LogWriter::InsertConfirmation() {
 }
 
 void LogWriter::AddCommitBlock(Batch& batch) {
+  parity_writer_.AddWrites(batch.metadata);
   batch.commit = sealed_.commit;
-  EncodeCommit(superblock_, batch.commit, sealed_.log_tail,
-               batch.metadata.AddBlock(batch.commit.GetLocation()));
+  commit_mode_ = batch.commit.ChooseMode(commit_mode_, superblock_.version);
+  const Location location = batch.commit.GetLocation(commit_mode_);
+  for (Location i = 0; i < Commit::GetCopyCount(commit_mode_); ++i) {
+    EncodeCommit(superblock_, batch.commit, sealed_.log_tail, batch.metadata.AddBlock(location + i),
+                 commit_mode_);
+  }
 }
 
 void LogWriter::RequireBatch(uint64_t batch_number) {
@@ -288,7 +281,7 @@ void LogWriter::FinishIntentWrite(const Status& status) {
   } else if (!status.ok()) {
     RecordError("write", status);
   } else if (!ring_batch_number_.has_value()) {
-    superblock_.version = kMaxFormatVersion;
+    UpgradeFormat(kFormatVersionV06);
     superblock_.intent_rings = intent_log_.GetRings();
     for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
     ring_batch_number_ = GetOpenBatchNumber();
@@ -308,6 +301,7 @@ void LogWriter::WriteBatch() {
   const Batch& batch = batches_.front();
   const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
   for (const WriteBuffer* buffer : buffers) pending_write_count_ += buffer->GetTransfers().size();
+  initial_error_count_ = device_.GetErrorCount();
   needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
   const auto write = needs_flush_ ? &Device::Write : &Device::WriteDurably;
   for (const WriteBuffer* buffer : buffers) {
@@ -341,6 +335,8 @@ void LogWriter::FinishFlush(const Status& status) {
 }
 
 void LogWriter::FinishAttempt() {
+  if (const Status status = device_.CheckErrorsSince(initial_error_count_); !status.ok())
+    RecordError("flush", status);
   if (!health_.ok()) return submit_time_.reset();
   if (!std::exchange(needs_retry_, false)) return FinishBatch();
   retry_timer_.Start(kRetryDelay, [this] { WriteBatch(); });

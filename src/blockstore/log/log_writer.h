@@ -7,8 +7,10 @@
 #include <optional>
 
 #include "blockstore/byte_codec.h"
+#include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/intent_log.h"
 #include "blockstore/log/intent_policy.h"
+#include "blockstore/log/parity_writer.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/write_buffer.h"
 #include "runtime/device.h"
@@ -33,7 +35,7 @@ class LogWriter {
   using AllocateFunction = absl::AnyInvocable<std::optional<Location>()>;
 
   // Continues after the last commit of `store`, which must outlive this object.
-  LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+  LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& store,
             const BlockStoreOptions& options, AllocateFunction allocate_overflow_block);
 
   const Status& GetHealth() const { return health_; }
@@ -68,6 +70,8 @@ class LogWriter {
 
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
+
+  ParityWriter& GetParityWriter() { return parity_writer_; }
 
   uint32_t GetFormatVersion() const { return superblock_.version; }
   // Raises the superblocks to `version` with the open batch, unless they have reached it.
@@ -123,12 +127,10 @@ class LogWriter {
   void SealWriteBack();
   // Puts a commit block that repeats the durable one before the open batch.
   void InsertConfirmation();
-  // Adds the commit block of sealed_.
+  // Adds the commit blocks of sealed_, and the parity that is due.
   void AddCommitBlock(Batch& batch);
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
-  // Adds the blocks of log_parity_ that have changed to the open batch.
-  void AddParityBlocks();
   // Adds at most one, because a power loss may leave the blocks of a batch unreadable.
   void AddSuperblock(Batch& batch);
   void ScheduleSubmit();
@@ -162,7 +164,7 @@ class LogWriter {
   void RunWaiters();
 
   EventLoop& loop_;
-  Device& device_;
+  FlushMonitor& device_;
   Superblock superblock_;
   std::array<bool, kSuperblockCount> needs_superblock_write_ = {};
   LogLayout& layout_;
@@ -176,12 +178,12 @@ class LogWriter {
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
   uint64_t acknowledged_batch_number_ = confirmed_batch_number_;
   uint64_t first_verified_batch_number_ = confirmed_batch_number_;
-  CommitBlock sealed_;  // Of the last sealed batch.
+  CommitBlock sealed_;      // Of the last sealed batch.
+  CommitMode commit_mode_;  // Of that batch.
   uint64_t sealed_size_ = 0;
   HostCounter* host_counter_ = nullptr;
   ImageStart last_image_;
-  StripeParity log_parity_;
-  std::array<std::optional<Location>, kMaxParityStride> changed_parity_locations_;
+  ParityWriter parity_writer_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;
@@ -192,6 +194,7 @@ class LogWriter {
   uint64_t required_confirmed_number_ = 0;
   uint64_t pending_write_count_ = 0;
   bool needs_flush_ = true;
+  uint64_t initial_error_count_ = 0;  // Of device_, before the writes of this attempt.
   std::optional<Time> submit_time_;
   Time batch_start_time_;
   std::deque<Waiter> waiters_;

@@ -20,4 +20,8 @@ bool AddParityTable(RecoveredStore& store);
 
 Task<Status> WriteParityTable(DeviceIo io, const Superblock& superblock, const ParityTable& table);
 
+// Takes the spare parity blocks that `store.superblock` names from the free space, or else others,
+// unless the store is full. Returns whether it has changed the superblock.
+bool ReserveSpareParity(RecoveredStore& store);
+
 }  // namespace petal::blockstore

@@ -16,8 +16,12 @@
 namespace petal::blockstore {
 namespace {
 
+struct StoredCommit : CommitBlock {
+  CommitMode mode = CommitMode::kSingle;
+};
+
 // A slot's status is NotFound if its content is invalid, and DataLoss if it cannot be read.
-using CommitSlots = std::array<StatusOr<CommitBlock>, kCommitSlotCount>;
+using CommitSlots = std::array<StatusOr<StoredCommit>, kCommitSlotCount>;
 
 // The most data blocks that are read at once to verify the last batch.
 constexpr size_t kVerifyBlockCount = 256;
@@ -35,12 +39,14 @@ Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
       continue;
     }
     const std::optional<Commit> commit = DecodeCommit(superblock, block);
-    if (!commit.has_value() || commit->sequence % kCommitSlotCount != i) {
+    const CommitMode mode = GetCommitMode(block);
+    if (!commit.has_value() || mode > CommitMode::kPair ||
+        kSuperblockCount + i - commit->GetLocation(mode) >= Commit::GetCopyCount(mode)) {
       slots[i] = absl::NotFoundError("invalid commit block");
       continue;
     }
     const ByteSpan tail = block.subspan(kLogPayloadOffset, commit->end.position % kLogPayloadSize);
-    slots[i] = CommitBlock{*commit, ByteVector(tail.begin(), tail.end())};
+    slots[i] = StoredCommit{{*commit, ByteVector(tail.begin(), tail.end())}, mode};
   }
   co_return slots;
 }
@@ -94,42 +100,52 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
   co_return co_await VerifyData(io, superblock, references, may_be_acknowledged);
 }
 
+// Returns the slots of the commit `sequence`.
+std::span<const StatusOr<StoredCommit>> GetSlots(const CommitSlots& slots, uint64_t sequence,
+                                                 CommitMode mode) {
+  return std::span(slots).subspan(Commit{.sequence = sequence}.GetLocation(mode) - kSuperblockCount,
+                                  Commit::GetCopyCount(mode));
+}
+
 // Returns the commit of the last batch that is complete or may have been confirmed. It sets
 // `has_dropped_batch` if that is not the newest one, which requires `may_drop_batch`.
-Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock,
-                                           bool may_drop_batch, bool& has_dropped_batch) {
-  const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
-  const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
-    return slots[sequence % kCommitSlotCount];
-  };
-  uint64_t sequence = 0;
-  for (const StatusOr<CommitBlock>& slot : slots) {
-    if (slot.ok()) sequence = std::max(sequence, slot->commit.sequence);
+Task<StatusOr<StoredCommit>> FindLastCommit(DeviceIo io, const Superblock& superblock,
+                                            const CommitSlots& slots, bool may_drop_batch,
+                                            bool& has_dropped_batch) {
+  const Status damaged = absl::DataLossError("the latest commit blocks are damaged");
+  const auto newest_slot = std::ranges::max_element(slots, {}, [](const auto& slot) {
+    return slot.ok() ? std::optional(slot->commit.sequence) : std::nullopt;
+  });
+  if (!newest_slot->ok()) co_return damaged;
+  const StoredCommit& newest = **newest_slot;
+  const uint64_t sequence = newest.commit.sequence;
+  const CommitMode next_mode =
+      newest.mode == CommitMode::kSingle ? CommitMode::kSingle : CommitMode::kPair;
+  const auto next_slots = GetSlots(slots, sequence + 1, next_mode);
+  // One slot that keeps its earlier content proves that the batch was not acknowledged.
+  if (std::ranges::none_of(next_slots, [](const auto& slot) { return slot.ok(); })) {
+    // A crash tears one commit at most. Two invalid ones may hide an acknowledged batch.
+    if (next_mode == CommitMode::kSingle && !GetSlots(slots, sequence + 2, next_mode)[0].ok())
+      co_return damaged;
+    if (newest.commit.NeedsConfirmation()) {
+      // The next commit, whether torn or damaged, was written after this batch was durable.
+      MarkCovered("blockstore.invalid_confirmation");
+      co_return newest;
+    }
+    if (absl::IsDataLoss(next_slots[0].status())) co_return next_slots[0].status();
   }
-  // A crash tears one commit block at most. Two invalid ones may hide an acknowledged batch.
-  if (!get_slot(sequence).ok() || (!get_slot(sequence + 1).ok() && !get_slot(sequence + 2).ok())) {
-    co_return absl::DataLossError("the latest commit blocks are damaged");
-  }
-
-  const CommitBlock& newest = *get_slot(sequence);
-  const Status& next_status = get_slot(sequence + 1).status();
-  if (!next_status.ok() && newest.commit.NeedsConfirmation()) {
-    // The next commit block, whether torn or damaged, was written after this batch was durable.
-    MarkCovered("blockstore.invalid_confirmation");
-    co_return newest;
-  }
-  if (absl::IsDataLoss(next_status)) co_return next_status;
   if (!may_drop_batch) co_return newest;
   PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
                             co_await IsBatchComplete(io, superblock, newest));
   if (is_complete) co_return newest;
 
   MarkCovered("blockstore.torn_batch_dropped");
-  const StatusOr<CommitBlock>& previous = get_slot(sequence - 1);
-  if (!previous.ok() || previous->commit.sequence != sequence - 1 ||
-      previous->commit.end != newest.commit.batch_begin) {
+  const auto previous = std::ranges::find_if(slots, [&](const auto& slot) {
+    return slot.ok() && slot->commit.sequence == sequence - 1 &&
+           slot->commit.end == newest.commit.batch_begin;
+  });
+  if (previous == slots.end())
     co_return absl::DataLossError("the commit block before the torn batch is damaged");
-  }
   spdlog::warn("dropping batch {} of a device, which is incomplete and {}",
                newest.commit.batch_number,
                newest.commit.NeedsConfirmation() ? "was not acknowledged"
@@ -138,10 +154,42 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
   co_return *previous;
 }
 
+// Sets `store.last`, and the fields that describe its blocks.
+Task<Status> LoadLastCommit(DeviceIo io, bool may_drop_batch, RecoveredStore& store) {
+  const CommitSlots slots = co_await ReadCommitSlots(io, store.superblock);
+  PETAL_CO_ASSIGN_OR_RETURN(const StoredCommit last,
+                            co_await FindLastCommit(io, store.superblock, slots, may_drop_batch,
+                                                    store.has_dropped_batch));
+  store.last = {last.commit, last.log_tail};
+  store.commit_mode = last.mode;
+  // A commit also writes parity of the batch before it.
+  store.unconfirmed_parity_position = last.commit.batch_begin.position;
+  for (const StatusOr<StoredCommit>& slot : slots) {
+    if (slot.ok() && slot->commit.sequence + 1 == last.commit.sequence)
+      store.unconfirmed_parity_position = slot->commit.batch_begin.position;
+  }
+  Location location = last.commit.GetLocation(last.mode);
+  for (const StatusOr<StoredCommit>& copy : GetSlots(slots, last.commit.sequence, last.mode)) {
+    if (!copy.ok() || copy->commit.checksum != last.commit.checksum) {
+      EncodeCommit(store.superblock, last.commit, last.log_tail,
+                   store.missing_commit_copy[location], last.mode);
+    }
+    ++location;
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Status> WriteBlock(DeviceIo io, Location location, const BlockBytes& block) {
   const BlockBuffer buffer(1);
   std::ranges::copy(block, buffer.GetBlocks(0).begin());
   co_return co_await io.WriteDurably(location, buffer.GetBlocks(0));
+}
+
+Task<Status> WriteRepairs(DeviceIo io, const BlockRepairs& repairs) {
+  for (const auto& repair : repairs) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
+  }
+  co_return absl::OkStatus();
 }
 
 Task<Status> RewriteSuperblocks(DeviceIo io, Superblock superblock) {
@@ -159,9 +207,13 @@ Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   Commit& commit = store.last.commit;
   commit.BeginNextBatch();
   commit.checkpoint.last_overflow_location = store.log_layout.GetLastOverflowLocation();
-  BlockBytes block;
-  EncodeCommit(store.superblock, commit, store.last.log_tail, block);
-  co_return co_await WriteBlock(io, commit.GetLocation(), block);
+  const CommitMode mode = commit.ChooseMode(store.commit_mode, store.superblock.version);
+  store.commit_mode = mode;
+  const Location copy_count = Commit::GetCopyCount(mode);
+  const BlockBuffer buffer(copy_count);
+  for (Location i = 0; i < copy_count; ++i)
+    EncodeCommit(store.superblock, commit, store.last.log_tail, buffer.GetBlocks(i), mode);
+  co_return co_await io.WriteDurably(commit.GetLocation(mode), buffer.GetBlocks(0, copy_count));
 }
 
 Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin_position) {
@@ -175,14 +227,14 @@ Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin
   co_return absl::OkStatus();
 }
 
-// The parity that the last batch or a dropped one has changed may be torn or outdated. An earlier
-// release updates none.
+// The parity that the last two batches or a dropped one have changed may be torn or outdated. An
+// earlier release updates none.
 Task<Status> RefreshLogParity(DeviceIo io, RecoveredStore& store) {
   store.log_parity.resize(store.log_layout.GetParityStride());
   if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
   const Commit& commit = store.last.commit;
   uint64_t position = commit.checkpoint.replay_start.position;
-  if (commit.NeedsConfirmation()) position = std::max(position, commit.batch_begin.position);
+  if (commit.NeedsConfirmation()) position = std::max(position, store.unconfirmed_parity_position);
   co_return co_await RewriteLogParity(io, store, position);
 }
 
@@ -298,9 +350,7 @@ Task<Status> LoadStore(DeviceIo io, const BlockStoreOptions& options, bool may_d
     MarkCovered("blockstore.superblock_repaired");
     EncodeSuperblock(store.superblock, store.repairs[*damaged_location]);
   }
-  PETAL_CO_ASSIGN_OR_RETURN(
-      store.last,
-      co_await FindLastCommit(io, store.superblock, may_drop_batch, store.has_dropped_batch));
+  PETAL_CO_RETURN_IF_ERROR(co_await LoadLastCommit(io, may_drop_batch, store));
   co_await ReadIntentLog(io, store);
   OverlayDevice overlay(io.device, store.frame_blocks);
   const DeviceIo replay_io = {io.loop, overlay};
@@ -342,9 +392,9 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
   PETAL_CO_RETURN_IF_ERROR(co_await WriteFrameBlocks(io, store));
-  for (const auto& repair : store.repairs) {
-    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
-  }
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteRepairs(io, store.repairs));
+  // Otherwise the next commit would overwrite all but one valid commit block.
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteRepairs(io, store.missing_commit_copy));
   // Both steps precede the commits, after which a further recovery would take the parity as valid.
   PETAL_CO_RETURN_IF_ERROR(co_await RefreshLogParity(io, store));
   if (store.parity_table.table_locations.empty() &&
@@ -364,6 +414,7 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
                  GetMessage(parity_status));
     store.log_layout.SetParityLocations({});
   }
+  if (ReserveSpareParity(store)) co_return co_await RewriteSuperblocks(io, store.superblock);
   co_return absl::OkStatus();
 }
 

@@ -19,7 +19,10 @@ struct RecoveredStore {
   Superblock superblock;
   // Of damaged superblocks and log blocks.
   BlockRepairs repairs;
-  CommitBlock last;  // Durable.
+  CommitBlock last;                              // Durable.
+  CommitMode commit_mode = CommitMode::kSingle;  // Of `last`.
+  // The block of the last pair that is damaged, or that a power loss has left unwritten.
+  BlockRepairs missing_commit_copy;
   // The slot after `last` holds the commit block of an incomplete batch.
   bool has_dropped_batch = false;
   // `last` continues its commit block with the intent log, and is durable only there.
@@ -32,12 +35,16 @@ struct RecoveredStore {
   ParityTable parity_table;
   // Of the unfinished parity stripe.
   StripeParity log_parity;
+  // The parity of the log from this position on may be outdated.
+  uint64_t unconfirmed_parity_position = 0;
+  // The blocks of Superblock::spare_parity_locations that are taken from `free_space`.
+  uint64_t spare_parity_count = 0;
   StoreState state;
   FreeSpaceMap free_space;
 
   uint64_t CountDataBlocks() const {
     return superblock.block_count - superblock.GetFirstDataLocation() -
-           superblock.CountInnerParityBlocks() - parity_table.GetBlockCount();
+           superblock.CountInnerParityBlocks() - parity_table.GetBlockCount() - spare_parity_count;
   }
 };
 

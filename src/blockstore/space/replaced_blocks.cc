@@ -1,6 +1,10 @@
 #include "blockstore/space/replaced_blocks.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "blockstore/index/block_index.h"
 
 namespace petal::blockstore {
 namespace {
@@ -54,6 +58,64 @@ void ReplacedBlocks::ReleaseWrites(absl::FunctionRef<bool(Version)> predicate, F
     writes_.shrink_to_fit();
     entries_.shrink_to_fit();
   }
+}
+
+void ReplacedBlocks::ReleaseLocations(std::span<const Location> locations, FreeQueue& freed) {
+  const std::vector<IndexEntry> entries = std::exchange(entries_, {});
+  auto entry = entries.begin();
+  for (Write write : std::exchange(writes_, {})) {
+    const uint64_t former_count = std::exchange(write.entry_count, 0);
+    for (uint64_t i = 0; i < former_count; ++i, ++entry) {
+      if (std::ranges::binary_search(locations, entry->location)) {
+        freed.Add(*entry);
+      } else {
+        entries_.push_back(*entry);
+        ++write.entry_count;
+      }
+    }
+    if (write.entry_count != 0 || former_count == 0) writes_.push_back(write);
+  }
+}
+
+void ReplacedBlocks::VisitWrites(
+    Version last, absl::FunctionRef<void(const Write&, std::span<const IndexEntry>)> visit) const {
+  std::span<const IndexEntry> entries = entries_;
+  for (const Write& write : writes_) {
+    if (write.version <= last) visit(write, entries.first(write.entry_count));
+    entries = entries.subspan(write.entry_count);
+  }
+}
+
+std::vector<Location> ReplacedBlocks::ListUnneeded(Version last,
+                                                   std::span<const uint32_t> checksums) const {
+  std::vector<Location> locations;
+  VisitWrites(last, [&](const Write&, std::span<const IndexEntry> entries) {
+    for (const IndexEntry entry : entries) {
+      if (!std::ranges::binary_search(checksums, entry.checksum))
+        locations.push_back(entry.location);
+    }
+  });
+  return locations;
+}
+
+std::vector<Location> ReplacedBlocks::ListDuplicates(Version last,
+                                                     std::span<const BlockRecord> records) const {
+  if (entries_.empty() || records.empty()) return {};
+  absl::flat_hash_map<uint32_t, uint64_t> blocks_by_checksum;
+  for (const BlockRecord& record : records) {
+    if (record.kind == RecordKind::kData) blocks_by_checksum[record.checksum] = record.block;
+  }
+  std::vector<Location> locations;
+  VisitWrites(last, [&](const Write& write, std::span<const IndexEntry> entries) {
+    if (!AreOverlapping(write.blocks, {records.front().block, records.back().block + 1})) return;
+    for (const IndexEntry entry : entries) {
+      const auto match = blocks_by_checksum.find(entry.checksum);
+      if (match != blocks_by_checksum.end() &&
+          AreOverlapping(write.blocks, {match->second, match->second + 1}))
+        locations.push_back(entry.location);
+    }
+  });
+  return locations;
 }
 
 void ReplacedBlocks::Clear() {

@@ -7,6 +7,7 @@
 
 #include "blockstore/byte_codec.h"
 #include "blockstore/space/free_queue.h"
+#include "blockstore/store_types.h"
 
 namespace petal::blockstore {
 
@@ -40,7 +41,14 @@ class ReplacedBlocks {
   ReplacedBlocks CopyHidingWrites() const;
   // Moves to `freed` the entries of the writes for whose version `predicate` returns true.
   void ReleaseWrites(absl::FunctionRef<bool(Version)> predicate, FreeQueue& freed);
+  // Moves the entries with one of the ascending `locations` to `freed`.
+  void ReleaseLocations(std::span<const Location> locations, FreeQueue& freed);
   void Clear();
+
+  // Both return locations of the writes up to `last`: those whose checksum is not among the
+  // ascending `checksums`, and those that hold the data of one of the ascending `records`.
+  std::vector<Location> ListUnneeded(Version last, std::span<const uint32_t> checksums) const;
+  std::vector<Location> ListDuplicates(Version last, std::span<const BlockRecord> records) const;
 
   // An upper bound of the bytes that Encode appends; 0 if the list is empty.
   uint64_t GetEncodedSize() const;
@@ -49,6 +57,10 @@ class ReplacedBlocks {
   void AppendEncoded(ByteReader& reader);
 
  private:
+  // Calls `visit` for each write up to `last`.
+  void VisitWrites(Version last,
+                   absl::FunctionRef<void(const Write&, std::span<const IndexEntry>)> visit) const;
+
   std::vector<Write> writes_;
   std::vector<IndexEntry> entries_;
 };

@@ -101,7 +101,9 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
     return absl::UnavailableError("too many bytes are waiting to become durable");
   }
   PETAL_RETURN_IF_ERROR(CheckPendingMutations(segment, is_deferrable));
-  PETAL_RETURN_IF_ERROR(CheckKeptBlocks(segment, blocks, layers, counts.data, is_deferrable));
+  PETAL_RETURN_IF_ERROR(CheckKeptBlocks(segment, blocks, layers,
+                                        counts.data - std::min(counts.data, counts.released),
+                                        is_deferrable));
   return counts.total == 0 ? absl::OkStatus() : EnsureFreeLocations(counts.data, reserved_count);
 }
 

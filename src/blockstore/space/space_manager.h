@@ -43,6 +43,7 @@ class SpaceManager {
     uint64_t data = 0;
     uint64_t damaged = 0;  // Each may keep a block that the range would otherwise free.
     uint64_t whiteouts = 0;
+    uint64_t released = 0;  // The kept blocks that are freed with these records.
   };
 
   // On success, counts.data locations can be allocated for records that replace those of `segment`

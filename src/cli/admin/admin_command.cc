@@ -9,12 +9,14 @@
 #include <utility>
 
 #include "cli/admin/admin_call.h"
+#include "cli/usage_error.h"
 #include "protocol/new_snapshots.h"
 
 namespace petal {
 namespace {
 
 constexpr Duration kCancelTimeout = 5s;
+constexpr char kMissingObjectPayload[] = "petal/missing-object";
 
 // The owner would finish the snapshot of a command that has timed out, at an arbitrary later time.
 StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster,
@@ -32,22 +34,22 @@ StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster
                                      "; the snapshot may still be created");
 }
 
-uint64_t ChooseIdempotencyKey(const std::string& request_id, const pb::AdminRequest& request) {
-  if (request_id.empty()) return GenerateIdempotencyKey();
-  const std::string bytes = request_id + '\0' + request.SerializeAsString();
-  return XXH3_64bits(bytes.data(), bytes.size()) | 1;
-}
-
 }  // namespace
 
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              pb::AdminRequest request) {
-  if (request.idempotency_key() == 0)
-    request.set_idempotency_key(ChooseIdempotencyKey(global.request_id, request));
+  if (request.idempotency_key() == 0) AssignIdempotencyKey(global, request);
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
-  if (!ListNewSnapshots(request).empty())
-    return CreateOrCancelSnapshot(cluster, request, global.timeout);
-  return CallAdminBlocking(cluster, request, global.timeout);
+  const auto call = ListNewSnapshots(request).empty() ? CallAdminBlocking : CreateOrCancelSnapshot;
+  StatusOr<pb::AdminResponse> response = call(cluster, request, global.timeout);
+  if (request.has_show_disk() && absl::IsNotFound(response.status()))
+    return MakeMissingObjectError(GetMessage(response.status()));
+  if (absl::IsInvalidArgument(response.status()))
+    return MakeUsageError(GetMessage(response.status()));
+  PETAL_RETURN_IF_ERROR(response.status());
+  if (response->is_repetition()) *global.is_repetition = true;
+  if (response->is_object_gone()) return MakeMissingObjectError("the request's object is gone");
+  return response;
 }
 
 std::string CheckPrintableName(const std::string& text) {
@@ -59,7 +61,7 @@ std::string CheckPrintableName(const std::string& text) {
 StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name) {
   const size_t separator = name.find('@');
   if (separator == std::string::npos) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
   }
   pb::AdminRequest::CreateSnapshot parts;
@@ -68,8 +70,27 @@ StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& 
   return parts;
 }
 
-uint64_t GenerateIdempotencyKey() {
-  return uint64_t{std::random_device()()} << 32 | std::random_device()();
+void AssignIdempotencyKey(const GlobalOptions& global, pb::AdminRequest& request,
+                          const std::string& arguments) {
+  if (global.request_id.empty()) {
+    request.set_idempotency_key(uint64_t{std::random_device()()} << 32 | std::random_device()());
+    return;
+  }
+  const std::string bytes =
+      global.request_id + '\0' + (arguments.empty() ? request.SerializeAsString() : arguments);
+  request.set_idempotency_key(XXH3_64bits(bytes.data(), bytes.size()) | 1);
+  request.set_has_request_id(true);
+}
+
+Status MakeMissingObjectError(std::string_view message) {
+  Status status = absl::NotFoundError(std::string(message));
+  status.SetPayload(kMissingObjectPayload, {});
+  return status;
+}
+
+void PrintRepetition(const GlobalOptions& global) {
+  PrintResult(global.json, {{"already_applied", true}},
+              fmt::format("Request {:?} was already applied.\n", global.request_id));
 }
 
 const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response) {
@@ -119,8 +140,14 @@ void AdminCommand::SetFormatter(
 
 void AdminCommand::SetAction(CommandLine::Action action) {
   // The captured pointer keeps the request alive.
-  command_line_.SetAction(app_, [request = request_, action = std::move(action)](
-                                    const GlobalOptions& global) { return action(global); });
+  command_line_.SetAction(
+      app_, [request = request_, action = std::move(action)](const GlobalOptions& global) {
+        Status status = action(global);
+        // A later command has renamed or removed what this one would describe or wait for.
+        if (!status.GetPayload(kMissingObjectPayload) || !*global.is_repetition) return status;
+        PrintRepetition(global);
+        return absl::OkStatus();
+      });
 }
 
 }  // namespace petal

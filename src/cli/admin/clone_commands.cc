@@ -13,7 +13,16 @@ namespace petal {
 namespace {
 
 StatusOr<pb::DiskInfo> FlattenDisk(const GlobalOptions& global, const std::string& name) {
-  PETAL_RETURN_IF_ERROR(FetchDisk(global, name).status());
+  pb::AdminRequest start;
+  start.mutable_flatten_disk()->set_name(name);
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, start).status());
+  if (*global.is_repetition) {
+    // The disk may be a newer clone, or the flatten may have ended.
+    PETAL_ASSIGN_OR_RETURN(pb::DiskInfo disk, FetchDisk(global, name));
+    if (!disk.has_flatten()) return disk;
+    if (disk.flatten().state() == "cancelled")
+      return absl::CancelledError("a later command has cancelled this flatten");
+  }
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);

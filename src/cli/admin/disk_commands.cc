@@ -103,9 +103,11 @@ void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
 // Combining replicas can take minutes, and the leader itself ends a recovery that makes no
 // progress. So only an explicit --timeout limits the wait.
 Status RecoverDisk(const GlobalOptions& global, pb::AdminRequest request) {
-  request.set_idempotency_key(GenerateIdempotencyKey());
+  AssignIdempotencyKey(global, request);
   while (true) {
-    PETAL_RETURN_IF_ERROR(FetchDisk(global, request.recover_disk().name()).status());
+    // This ends the wait without a leader. For a repetition, the disk need not exist.
+    const Status query = FetchDisk(global, request.recover_disk().name()).status();
+    if (!absl::IsNotFound(query)) PETAL_RETURN_IF_ERROR(query);
     Status status = SendAdminRequest(global, request).status();
     if (!absl::IsDeadlineExceeded(status) || global.is_timeout_explicit) return status;
   }

@@ -1,36 +1,29 @@
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
+#include "cli/usage_error.h"
 #include "daemon/address.h"
+#include "protocol/metadata_members.h"
 #include "runtime/staged_file.h"
 
 namespace petal {
 namespace {
 
-// The leader cannot make this check: it must let the retry of a finished replacement succeed.
-Status CheckIsMember(const pb::ClusterStatus& status, const std::string& address) {
-  std::vector<std::string> addresses(status.metadata_servers_size());
-  std::ranges::transform(status.metadata_servers(), addresses.begin(),
-                         &pb::MetadataServerInfo::address);
-  if (std::ranges::count(addresses, address) != 0) return absl::OkStatus();
-  return absl::NotFoundError(fmt::format("{} is not a member; OLD must be one of {}", address,
-                                         fmt::join(addresses, ", ")));
-}
-
 Status ReplaceMetadataServer(const GlobalOptions& global, const pb::AdminRequest& request) {
   const pb::AdminRequest::ReplaceMetadataServer& action = request.replace_metadata_server();
   if (action.old_address() == action.new_address()) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         "OLD and NEW are equal; to reuse an address, start its server with an empty data "
         "directory, and it rejoins by itself");
   }
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   PETAL_ASSIGN_OR_RETURN(const auto status, FetchClusterStatus(cluster, global.timeout));
-  PETAL_RETURN_IF_ERROR(CheckIsMember(status, action.old_address()));
-  PETAL_RETURN_IF_ERROR(CallAdminBlocking(cluster, request, global.timeout).status());
+  // Only with a request ID can the leader tell a wrong OLD from the retry of a finished
+  // replacement.
+  if (global.request_id.empty() || !CheckIsMetadataServer(status, action.new_address()).ok())
+    PETAL_RETURN_IF_ERROR(CheckIsMetadataServer(status, action.old_address()));
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
   PrintResult(global.json, ConvertToJson(action),
               fmt::format("Replaced {} by {}. Update metadata_servers in every petal.toml.\n",
                           action.old_address(), action.new_address()));

@@ -11,6 +11,7 @@
 #include "cli/admin/format.h"
 #include "cli/local/node.h"
 #include "cli/progress.h"
+#include "cli/usage_error.h"
 
 namespace petal {
 namespace {
@@ -31,7 +32,7 @@ StatusOr<pb::ServerInfo> FetchServer(const GlobalOptions& global, const std::str
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
   const auto server = std::ranges::find(response.servers(), name, &pb::ServerInfo::name);
   if (server != response.servers().end()) return *server;
-  return absl::NotFoundError(fmt::format("server {} was removed; see 'petal events'", name));
+  return MakeMissingObjectError(fmt::format("server {} was removed; see 'petal events'", name));
 }
 
 // The bytes and the time are those of all copies in the cluster, which compete for its devices.
@@ -70,7 +71,7 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
     PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
     return true;
   }
-  request.set_idempotency_key(GenerateIdempotencyKey());
+  AssignIdempotencyKey(global, request);
   ProgressPrinter progress("Removing " + name);
   const Time start_time = std::chrono::steady_clock::now();
   GlobalOptions attempt = global;
@@ -101,7 +102,7 @@ StatusOr<pb::ServerInfo> SelectDevice(pb::ServerInfo server, const std::string& 
       std::find_if(devices.rbegin(), devices.rend(),
                    [&](const pb::DeviceInfo& each) { return each.label() == label; });
   if (match == devices.rend()) {
-    return absl::NotFoundError(
+    return MakeMissingObjectError(
         fmt::format("device {} of {} was removed; see 'petal events'", label, server.name()));
   }
   pb::DeviceInfo device = std::move(*match);
@@ -245,6 +246,9 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
             ? fmt::format("Removed {}.\n", subject)
             : fmt::format("The data of {} is being copied. Repeat this command later.\n", subject));
     if (!is_removed || !is_server) return absl::OkStatus();
+    // A newer server may have the name.
+    if (*global.is_repetition && !absl::IsNotFound(FetchServer(global, action->name()).status()))
+      return absl::OkStatus();
     return MarkLocalServerRemoved(std::filesystem::path(global.config_path).parent_path(),
                                   action->name());
   });
@@ -281,7 +285,7 @@ void AddMaintenanceCommand(CommandLine& command_line, CLI::App& group) {
       ->excludes(end);
   command.SetAction([&request, action, duration, end](const GlobalOptions& global) -> Status {
     if (end->count() == 0 && *duration < 1s)
-      return absl::InvalidArgumentError("give a --duration of at least 1s, or --end");
+      return MakeUsageError("give a --duration of at least 1s, or --end");
     action->set_duration_ms(*duration / 1ms);
     PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
     CommandOutput output{

@@ -26,6 +26,7 @@ StatusOr<pb::DiskInfo> WaitForConversion(const GlobalOptions& global,
   for (Duration delay = 20ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
     PETAL_ASSIGN_OR_RETURN(pb::DiskInfo disk, FetchDisk(global, action.name()));
     if (disk.own_copy_count() != action.copy_count()) {
+      if (*global.is_repetition) return disk;
       return absl::AbortedError(fmt::format("another command has set disk {} to {} copies",
                                             disk.name(), disk.own_copy_count()));
     }

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "cli/admin/admin_command.h"
+#include "cli/usage_error.h"
 
 namespace petal {
 namespace {
@@ -66,7 +67,7 @@ uint32_t ChooseRowCount(const TopOptions& options, bool is_terminal) {
 
 Status RunTop(GlobalOptions global, const TopOptions& options) {
   if (options.interval < 100ms || options.interval > 60s) {
-    return absl::InvalidArgumentError("--interval must be from 100ms to 60s");
+    return MakeUsageError("--interval must be from 100ms to 60s");
   }
   global.timeout += options.interval;
   const bool is_terminal = !global.json && isatty(STDOUT_FILENO) == 1;

@@ -15,7 +15,8 @@
 namespace petal {
 namespace {
 
-constexpr int kReconnectDelaySeconds = 600;
+// For an outage of 600 s, the gateway's start, and QEMU's 16 s between two attempts.
+constexpr int kReconnectDelaySeconds = 630;
 // The shortest that QEMU 7.2 accepts.
 constexpr int kVhostUserReconnectSeconds = 1;
 constexpr int kOpenTimeoutSeconds = 60;

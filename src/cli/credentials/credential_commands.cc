@@ -7,6 +7,7 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/credentials/authority.h"
+#include "cli/usage_error.h"
 #include "metadata/commands/commands.h"
 #include "protocol/authorization.h"
 #include "runtime/tls/tls_context.h"
@@ -78,7 +79,7 @@ StatusOr<std::vector<Identity>> SelectCredentials(const Authority& authority,
   }
   for (const Identity& identity : identities) {
     if (identity.role == identities[0].role) continue;
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("{} names both {} and {} credentials; add --role, or give a serial", selector,
                     identities[0].role, identity.role));
   }
@@ -108,8 +109,14 @@ Status RevokeCredentials(const GlobalOptions& global, const std::string& selecto
     text += fmt::format("Revoked the {} credential {} with serial {}.\n", identity.role,
                         identity.name, FormatSerial(identity.serial));
   }
-  PETAL_RETURN_IF_ERROR(CallAdminBlocking(cluster, request, global.timeout).status());
-  PrintResult(global.json, document, text);
+  // At a repetition, `selector` can also name a newer credential.
+  AssignIdempotencyKey(global, request, fmt::format("revoke {:?} {:?} {}", selector, role, force));
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  if (*global.is_repetition) {
+    PrintRepetition(global);
+  } else {
+    PrintResult(global.json, document, text);
+  }
   return absl::OkStatus();
 }
 

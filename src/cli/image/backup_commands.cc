@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/parse.h"
@@ -54,20 +55,26 @@ Status PrintDiff(const GlobalOptions& global, const std::string& name, const std
 
 void PrintRestoreResult(const GlobalOptions& global, const std::string& name,
                         const std::string& summary, const RestoreResult& result) {
-  PrintResult(global.json,
-              {{"name", name},
-               {"size_bytes", result.size_bytes},
-               {"data_bytes", result.data_bytes},
-               {"zero_bytes", result.zero_bytes}},
-              fmt::format("{} ({} written, {} zeroed).\n", summary, FormatSize(result.data_bytes),
-                          FormatSize(result.zero_bytes)));
+  Json document = {{"name", name},
+                   {"size_bytes", result.size_bytes},
+                   {"data_bytes", result.data_bytes},
+                   {"zero_bytes", result.zero_bytes}};
+  std::string text = fmt::format("{} ({} written, {} zeroed).\n", summary,
+                                 FormatSize(result.data_bytes), FormatSize(result.zero_bytes));
+  for (const DiskRange& range : result.lost_ranges) {
+    document["lost_ranges"].push_back({{"offset", range.offset}, {"length", range.length}});
+    text += fmt::format("{} bytes at offset {} were lost, and are now zeros.\n", range.length,
+                        range.offset);
+  }
+  PrintResult(global.json, document, text);
 }
 
-Status RunRollback(const GlobalOptions& global, const std::string& name) {
+Status RunRollback(const GlobalOptions& global, const std::string& name, bool accepts_data_loss) {
   PETAL_ASSIGN_OR_RETURN(const SnapshotName parts, ParseSnapshotName(name));
   BackupRunner runner(global, "rollback", "Rolling back to " + name);
-  PETAL_ASSIGN_OR_RETURN(const RestoreResult result,
-                         runner.RunFunction(parts.disk(), RollBackDisk, parts.snapshot()));
+  PETAL_ASSIGN_OR_RETURN(
+      const RestoreResult result,
+      runner.RunFunction(parts.disk(), RollBackDisk, parts.snapshot(), accepts_data_loss));
   PrintRestoreResult(global, name, "Rolled back to " + name, result);
   return absl::OkStatus();
 }
@@ -139,12 +146,15 @@ Status RunIncrementalImport(const GlobalOptions& global, const std::string& path
                             const std::string& name) {
   PETAL_RETURN_IF_ERROR(FetchDisk(global, name).status());
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenSeekableInput(path));
+  struct stat attributes {};
+  if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
+  const bool allows_padding = S_ISBLK(attributes.st_mode);
   BackupRunner runner(global, "import", "Importing " + name);
   const IncrementSource source = [&](uint64_t offset, uint64_t length) {
     return ReadFileRange(runner, file, path, offset, length);
   };
   PETAL_ASSIGN_OR_RETURN(const RestoreResult result,
-                         runner.RunFunction(name, ImportIncrement, source));
+                         runner.RunFunction(name, ImportIncrement, source, allows_padding));
   PrintRestoreResult(global, name, "Applied the increment to " + name, result);
   return absl::OkStatus();
 }
@@ -162,7 +172,12 @@ void AddBackupCommands(CommandLine& command_line, CLI::App& snapshot_group) {
   AdminCommand rollback(command_line, snapshot_group, "rollback",
                         "Give a detached disk the content of a snapshot; later snapshots stay");
   rollback.AddName("NAME", "DISK@SNAPSHOT", name.get());
-  rollback.SetAction([name](const GlobalOptions& global) { return RunRollback(global, *name); });
+  const auto accepts_data_loss = std::make_shared<bool>();
+  rollback.GetApp().add_flag("--accept-data-loss", *accepts_data_loss,
+                             "Write zeros for the snapshot's blocks that have no intact copy");
+  rollback.SetAction([name, accepts_data_loss](const GlobalOptions& global) {
+    return RunRollback(global, *name, *accepts_data_loss);
+  });
 }
 
 }  // namespace petal

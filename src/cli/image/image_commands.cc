@@ -10,7 +10,7 @@
 #include "cli/copies_option.h"
 #include "cli/image/backup_commands.h"
 #include "cli/image/backup_runner.h"
-#include "cli/image/image_conversion.h"
+#include "cli/image/container_layout.h"
 #include "cli/image/image_copy.h"
 #include "cli/image/image_file.h"
 #include "client/backup/increment_export.h"
@@ -18,7 +18,6 @@
 namespace petal {
 namespace {
 
-constexpr uint64_t kSectorSize = 512;
 // An image from a pipe goes to a disk of this shape, which gets its real size at the end.
 constexpr uint64_t kPipeDiskSize = 256 * kTiB;
 constexpr uint32_t kPipeSlotCount = 32;
@@ -40,10 +39,6 @@ struct ImageOptions {
 };
 
 using CopyFunction = std::function<StatusOr<CopyResult>(ThreadedDisk&)>;
-
-uint64_t RoundUpToSectors(uint64_t size) {
-  return DivideRoundingUp(size, kSectorSize) * kSectorSize;
-}
 
 // Sends a request that removes something temporary, and names `command` if that may have failed.
 void CleanUp(const GlobalOptions& global, const pb::AdminRequest& request,
@@ -94,7 +89,8 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
   PETAL_ASSIGN_OR_RETURN(CopyResult result,
                          CopyWhileAttached(global, temporary_name, temporary_name, copy));
   PETAL_RETURN_IF_ERROR(CheckInterruption());
-  PETAL_RETURN_IF_ERROR(CheckImageSize(options, result.size_bytes));
+  // The size of a file has been checked before its conversion.
+  if (!image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, result.size_bytes));
   result.size_bytes = RoundUpToSectors(result.size_bytes);
   pb::AdminRequest::PublishDisk& publish = *request.mutable_publish_disk();
   publish.set_temporary_name(temporary_name);
@@ -178,6 +174,13 @@ void PrintCopyResult(const GlobalOptions& global, const char* past_tense, const 
                   FormatSize(result.data_bytes)));
 }
 
+// The requests of an import or export concern temporary objects with random names. A retry of one
+// is no repetition of the command.
+GlobalOptions RemoveRequestId(GlobalOptions global) {
+  global.request_id.clear();
+  return global;
+}
+
 void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<ImageOptions>();
   AdminCommand command(command_line, group, "import",
@@ -203,7 +206,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
       ->excludes("--raw", "--format", "--expected-size", "--copies");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     if (options->is_incremental) return RunIncrementalImport(global, options->path, options->name);
-    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(RemoveRequestId(global), *options));
     PrintCopyResult(global, "Imported", options->name, result);
     return absl::OkStatus();
   });
@@ -228,7 +231,7 @@ void AddExportCommand(CommandLine& command_line, CLI::App& group) {
       return RunIncrementalExport(global, options->name, options->base, options->path,
                                   options->overwrite);
     }
-    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(RemoveRequestId(global), *options));
     if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
     return absl::OkStatus();
   });

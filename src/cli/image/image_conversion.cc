@@ -12,11 +12,10 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
-#include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/image/container_layout.h"
 #include "cli/image/image_file.h"
-#include "cli/image/image_format.h"
 #include "cli/image/interruption.h"
 #include "cli/progress.h"
 
@@ -37,79 +36,42 @@ class ImageConverter {
                  std::string format)
       : source_(source),
         target_(target),
-        source_size_(lseek(source.Get(), 0, SEEK_END)),
         name_(std::move(name)),
         format_(std::move(format)),
         progress_("Converting " + name_) {}
 
   Status Convert() {
-    PETAL_ASSIGN_OR_RETURN(const nlohmann::json info, QueryImage("info"));
-    if (RefersToAnotherFile(info)) {
-      return absl::InvalidArgumentError(
-          fmt::format("{} refers to another file; if you trust it, make one file of it with "
-                      "`qemu-img convert -f {} -O raw`",
-                      name_, format_));
-    }
-    PETAL_ASSIGN_OR_RETURN(const int64_t min_size, ComputeMinFileSize(info));
-    if (source_size_ < min_size) {
-      return absl::InvalidArgumentError(
-          fmt::format("{} is truncated: it has {} bytes, and its tables need at least {}", name_,
-                      source_size_, min_size));
-    }
-    return RunQemuImg("convert", {"-O", "raw", GetInheritedPath(target_)}).status();
+    const off_t source_size = lseek(source_.Get(), 0, SEEK_END);
+    PETAL_ASSIGN_OR_RETURN(const ContainerLayout layout,
+                           VerifyContainerLayout(source_, name_, format_));
+    const std::string options = FormatSourceOptions(layout);
+    PETAL_RETURN_IF_ERROR(RunQemuImg("check", {options}));
+    PETAL_RETURN_IF_ERROR(RunQemuImg("convert", {options, "-O", "raw", GetInheritedPath(target_)}));
+    if (lseek(source_.Get(), 0, SEEK_END) != source_size) return MakeSizeChangeError(name_);
+    const uint64_t size = lseek(target_.Get(), 0, SEEK_END);
+    if (size == RoundUpToSectors(layout.disk_size)) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("cannot convert {}: its disk has {} bytes, but qemu-img has produced {}", name_,
+                    layout.disk_size, size));
   }
 
  private:
-  bool RefersToAnotherFile(const nlohmann::json& info) const {
-    const nlohmann::json values = info.flatten();
-    for (const auto& [key, value] : values.items()) {
-      const bool is_path = key.ends_with("filename") || key.ends_with("/data-file");
-      if (is_path && value != GetInheritedPath(source_)) return true;
-    }
-    return info.contains("backing-filename") || IsDifferencingVhd();
+  std::string FormatSourceOptions(const ContainerLayout& layout) const {
+    const std::string file = "file.filename=" + GetInheritedPath(source_);
+    if (layout.is_flat) return fmt::format("driver=raw,size={},{}", layout.disk_size, file);
+    // By default, qemu-img takes the smaller size of the CHS geometry for some creators of a VHD.
+    return fmt::format("driver={},{}{}", format_, file,
+                       format_ == "vpc" ? ",force_size_calc=current_size" : "");
   }
 
-  // qemu-img would read the blocks of its parent as zeros.
-  bool IsDifferencingVhd() const {
-    constexpr int64_t kTypeDistanceFromEnd = kImageFooterSize - 63;
-    constexpr char kDifferencingType = 4;
-    char type = 0;
-    return format_ == "vpc" &&
-           pread(source_.Get(), &type, 1, source_size_ - kTypeDistanceFromEnd) == 1 &&
-           type == kDifferencingType;
-  }
-
-  // qemu-img would read the tables and the data beyond the end of the file as zeros.
-  StatusOr<int64_t> ComputeMinFileSize(const nlohmann::json& info) {
-    constexpr int64_t kAbsent = 0;
-    PETAL_ASSIGN_OR_RETURN(const nlohmann::json check, QueryImage("check"));
-    // The last cluster may be partial.
-    int64_t size =
-        check.value("image-end-offset", kAbsent) - info.value("cluster-size", int64_t{kMiB}) + 1;
-    PETAL_ASSIGN_OR_RETURN(const nlohmann::json extents, QueryImage("map"));
-    for (const nlohmann::json& extent : extents) {
-      if (!extent.value("data", false) || !extent.contains("offset")) continue;
-      size = std::max(size, extent.value("offset", kAbsent) + extent.value("length", kAbsent));
-    }
-    return size;
-  }
-
-  StatusOr<nlohmann::json> QueryImage(const std::string& command) {
-    PETAL_ASSIGN_OR_RETURN(const std::string output, RunQemuImg(command, {"--output=json"}));
-    return nlohmann::json::parse(output.empty() ? "{}" : output);
-  }
-
-  // Returns the standard output.
-  StatusOr<std::string> RunQemuImg(const std::string& command, std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(),
-                     {"qemu-img", command, "-f", format_, GetInheritedPath(source_)});
+  Status RunQemuImg(const std::string& command, std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"qemu-img", command, "--image-opts"});
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(), [](auto& each) { return each.data(); });
-    const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
     const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);
-    posix_spawn_file_actions_adddup2(&actions, output.Get(), STDOUT_FILENO);
+    posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
     posix_spawn_file_actions_adddup2(&actions, errors.Get(), STDERR_FILENO);
     for (const int descriptor : {source_.Get(), target_.Get()}) {
       posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor);
@@ -125,7 +87,7 @@ class ImageConverter {
     PETAL_RETURN_IF_ERROR(CheckInterruption());
     if (exit_code == 0 || (command == "check" && (exit_code == kLeakedClustersExitCode ||
                                                   exit_code == kUnsupportedCheckExitCode))) {
-      return ReadFile(GetInheritedPath(output));
+      return absl::OkStatus();
     }
     PETAL_ASSIGN_OR_RETURN(const std::string message, ReadFile(GetInheritedPath(errors)));
     return absl::InvalidArgumentError(
@@ -148,17 +110,12 @@ class ImageConverter {
 
   const FileDescriptor& source_;
   const FileDescriptor& target_;
-  const int64_t source_size_;
   const std::string name_;
   const std::string format_;
   ProgressPrinter progress_;
 };
 
 }  // namespace
-
-std::vector<std::string> ListImageFormats() {
-  return {"qcow2", "vmdk", "vdi", "vpc", "vhdx", "qed", "parallels"};
-}
 
 StatusOr<FileDescriptor> ConvertToRaw(const FileDescriptor& source,
                                       const std::filesystem::path& path,

@@ -2,14 +2,10 @@
 
 #include <filesystem>
 #include <string>
-#include <vector>
 
 #include "runtime/files.h"
 
 namespace petal {
-
-// The drivers of qemu-img that ConvertToRaw accepts.
-std::vector<std::string> ListImageFormats();
 
 // Returns a sparse file without a name in $TMPDIR or /var/tmp, with the content of the disk that
 // the seekable `source` holds in `format`. Fails if `source` is damaged, is truncated or refers to

@@ -10,6 +10,14 @@
 
 namespace petal {
 
+uint64_t RoundUpToSectors(uint64_t size) {
+  return DivideRoundingUp(size, kImageSectorSize) * kImageSectorSize;
+}
+
+Status MakeSizeChangeError(const std::filesystem::path& path) {
+  return absl::FailedPreconditionError(path.string() + " changed its size during the import");
+}
+
 std::string_view GetZeros(uint64_t max_length) {
   static const std::string zeros(kMiB, '\0');
   return std::string_view(zeros).substr(0, max_length);

@@ -11,6 +11,12 @@ namespace petal {
 // What ImageReader and ImageWriter share. A raw disk image is a file, a block device or a pipe. The
 // path "-" is standard input or output.
 
+inline constexpr uint64_t kImageSectorSize = 512;
+
+uint64_t RoundUpToSectors(uint64_t size);
+
+Status MakeSizeChangeError(const std::filesystem::path& path);
+
 // Opens the path "-". Fails for a terminal.
 StatusOr<FileDescriptor> DuplicateStream(int descriptor);
 

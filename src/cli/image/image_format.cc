@@ -10,6 +10,8 @@
 #include <span>
 #include <string>
 
+#include "cli/image/image_file.h"
+#include "cli/image/openpgp_message.h"
 #include "client/backup/increment_format.h"
 
 namespace petal {
@@ -38,6 +40,7 @@ constexpr Container kContainers[] = {
     {"luks encrypted", "LUKS", "decrypt it with `qemu-img convert`"},
     {"openssl enc'd", "OpenSSL", "decrypt it with `openssl enc -d`"},
     {"age encrypted", "age", "decrypt it with `age -d`"},
+    {"pgp message", "OpenPGP", "decrypt it with `gpg --decrypt`"},
     {"gzip compressed", "gzip", "unpack it with `gzip -d`"},
     {"bzip2 compressed", "bzip2", "unpack it with `bzip2 -d`"},
     {"xz compressed", "xz", "unpack it with `xz -d`"},
@@ -51,6 +54,7 @@ constexpr Container kContainers[] = {
     {"zip archive", "zip", "unpack it with `unzip`"},
     {"tar archive", "tar", "unpack it with `tar -xf`"},
     {"cpio archive", "cpio", "unpack it with `cpio -i`"},
+    {"encrypted", nullptr, "decrypt it"},
     {"compress", nullptr, "decompress it"},
     {"archive", nullptr, "unpack it"},
     {"disk image", nullptr, "convert it to a raw image"},
@@ -62,6 +66,7 @@ constexpr Container kContainers[] = {
 
 StatusOr<std::string> DescribeContent(std::string_view bytes) {
   if (bytes.starts_with(kIncrementMagic)) return "petal increment";
+  if (IsEncryptedOpenPgpMessage(bytes)) return "PGP message";
   // libmagic 5.44 lacks these formats of QEMU.
   if (bytes.starts_with("# Disk DescriptorFile")) return "VMware descriptor";
   if (bytes.starts_with("WithoutFreeSpace") || bytes.starts_with("WithouFreSpacExt")) {
@@ -101,6 +106,14 @@ Status CheckRawHeader(const std::filesystem::path& path, std::string_view first_
 
 Status CheckRawFooter(const std::filesystem::path& path, std::string_view footer) {
   return RefuseContainers(path, footer, {&kVhd, 1});
+}
+
+Status CheckRawSize(const std::filesystem::path& path, uint64_t size) {
+  if (size % kImageSectorSize == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{} has {} bytes, which is no multiple of {}, so it is truncated or not a raw image; add "
+      "--raw to import its bytes unchanged",
+      path.string(), size, kImageSectorSize));
 }
 
 }  // namespace petal

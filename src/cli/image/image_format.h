@@ -16,4 +16,8 @@ inline constexpr size_t kImageFooterSize = 512;
 Status CheckRawHeader(const std::filesystem::path& path, std::string_view first_bytes);
 Status CheckRawFooter(const std::filesystem::path& path, std::string_view footer);
 
+// Fails for a partial last sector, which reveals almost every compressed, encrypted or truncated
+// file, whether or not its format is known.
+Status CheckRawSize(const std::filesystem::path& path, uint64_t size);
+
 }  // namespace petal

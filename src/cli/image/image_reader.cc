@@ -14,6 +14,7 @@
 #include "cli/image/image_format.h"
 #include "cli/image/interruption.h"
 #include "cli/image/partition_table.h"
+#include "cli/image/volume_size.h"
 
 namespace petal {
 
@@ -40,6 +41,7 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
       PETAL_RETURN_IF_ERROR(CheckRawFooter(path, footer));
     }
   }
+  reader.has_expected_size_ = has_expected_size;
   reader.has_size_of_partition_table_ = !reader.size_ && !has_expected_size;
   return reader;
 }
@@ -50,13 +52,14 @@ Status ImageReader::ConvertFrom(const std::string& format) {
   }
   PETAL_ASSIGN_OR_RETURN(file_, ConvertToRaw(file_, path_, format));
   size_ = lseek(file_.Get(), 0, SEEK_END);
+  if (size_ == 0) return absl::InvalidArgumentError(fmt::format("{} is empty", path_.string()));
   return absl::OkStatus();
 }
 
 // `data` is at offset_, and empty at the end.
 Status ImageReader::CheckFormat(std::string_view data) {
   if (offset_ == 0) PETAL_RETURN_IF_ERROR(CheckRawHeader(path_, data));
-  if (size_) return absl::OkStatus();
+  if (size_) return has_expected_size_ ? absl::OkStatus() : CheckRawSize(path_, *size_);
   footer_ += data.substr(data.size() - std::min(data.size(), kImageFooterSize));
   footer_.erase(0, footer_.size() - std::min(footer_.size(), kImageFooterSize));
   return data.empty() ? CheckRawFooter(path_, footer_) : absl::OkStatus();
@@ -64,20 +67,21 @@ Status ImageReader::CheckFormat(std::string_view data) {
 
 StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
   if (size_ && (size != *size_ || lseek(file_.Get(), 0, SEEK_END) != static_cast<off_t>(size))) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} changed its size during the import", path_.string()));
+    return MakeSizeChangeError(path_);
   }
   if (size >= min_size_) return Chunk{size};
   return absl::InvalidArgumentError(
-      fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add {} "
+      fmt::format("{} is truncated: it has {} bytes, and its {} needs {}; add {} "
                   "to import it anyway",
-                  path_.string(), size, min_size_, size_ ? "--raw" : "--raw and --expected-size"));
+                  path_.string(), size, min_size_source_, min_size_,
+                  size_ ? "--raw" : "--raw and --expected-size"));
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   if (size_) {
-    // A block device does not support SEEK_DATA.
-    const off_t next = lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
+    // A block device does not support SEEK_DATA. A superblock can follow a hole in the first chunk.
+    const off_t next =
+        offset_ == 0 ? 0 : lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
     if (next >= 0) offset_ = std::max<uint64_t>(offset_, next / kBlockSize * kBlockSize);
     if (offset_ >= *size_ || (next < 0 && errno == ENXIO)) return EndImage(*size_);
     max_length = std::min(max_length, *size_ - offset_);
@@ -100,6 +104,10 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   if (length == 0) return EndImage(offset_);
   if (offset_ == 0 && (!assume_raw_ || has_size_of_partition_table_)) {
     min_size_ = GetPartitionedSize(chunk.data);
+    if (min_size_ == 0 && !has_size_of_partition_table_) {
+      min_size_ = GetVolumeSize(chunk.data);
+      min_size_source_ = "superblock";
+    }
     if (size_ && *size_ < min_size_) return EndImage(*size_);
   }
   offset_ += length;

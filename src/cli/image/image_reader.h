@@ -18,8 +18,9 @@ class ImageReader {
   };
 
   // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2, and
-  // for an image that is shorter than its partition table says. Unless the caller checks the size
-  // itself, a pipe must have a partition table, and exactly the size that the table gives.
+  // for an image that is shorter than its partition table or superblock says. Unless the caller
+  // checks the size itself, a pipe must have a partition table, and exactly the size that the table
+  // gives, and a file without `assume_raw` must consist of whole sectors.
   static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw,
                                     bool has_expected_size);
 
@@ -39,9 +40,11 @@ class ImageReader {
   std::filesystem::path path_;
   FileDescriptor file_;
   bool assume_raw_ = false;
+  bool has_expected_size_ = false;
   bool has_size_of_partition_table_ = false;
   std::optional<uint64_t> size_;
   uint64_t min_size_ = 0;
+  const char* min_size_source_ = "partition table";
   uint64_t offset_ = 0;
   // The last kImageFooterSize bytes that a pipe has delivered.
   std::string footer_;

@@ -1,5 +1,7 @@
 #include "cli/image/interruption.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
 
@@ -12,7 +14,12 @@ std::atomic<bool> is_interrupted = false;
 
 void CatchInterruptions() {
   struct sigaction action {};
-  action.sa_handler = [](int) { is_interrupted = true; };
+  // A signal that arrives before a system call blocks does not interrupt it, so SIGALRM repeats it.
+  action.sa_handler = [](int) {
+    is_interrupted = true;
+    alarm(1);
+  };
+  sigaction(SIGALRM, &action, nullptr);
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     // A signal that the caller ignores, as nohup does, stays ignored.
     struct sigaction old_action {};

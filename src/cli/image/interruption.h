@@ -4,8 +4,9 @@
 
 namespace petal {
 
-// From now on each SIGINT, SIGTERM or SIGHUP only interrupts a blocking system call and makes
-// CheckInterruption fail, so that the command can clean up. SIGPIPE is ignored.
+// From now on SIGINT, SIGTERM or SIGHUP only makes CheckInterruption fail, and interrupts the
+// current and each later blocking system call, so that the command can clean up. SIGPIPE is
+// ignored.
 void CatchInterruptions();
 
 Status CheckInterruption();

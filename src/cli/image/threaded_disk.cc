@@ -37,6 +37,9 @@ void ThreadedDisk::Run(const ClientOptions& options, const std::string& name, Du
   disk_ = disk->get();
   size_ = disk_->GetSize();
   attached.set_value(absl::OkStatus());
+  TaskScope watcher;
+  watcher.Spawn(gateway.WatchCredential(
+      admin, [this](Status status) { refusal_promise_.set_value(std::move(status)); }));
   (*loop)->Run();
   // The loop must outlive the destructor's call of PostFromAnyThread.
   stop_posted.wait();

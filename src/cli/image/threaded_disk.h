@@ -33,7 +33,7 @@ class ThreadedDisk {
   // Without this call, WaitForResult waits through every failure of the cluster.
   void SetRequestTimeout(Duration timeout) { request_timeout_ = timeout; }
 
-  // Fails if the command is interrupted, or after the request timeout.
+  // Fails if the command is interrupted or its credential is revoked, or after the request timeout.
   template <typename Result>
   Result WaitForResult(std::future<Result> future) const {
     constexpr Duration kPollInterval = 50ms;
@@ -41,6 +41,7 @@ class ThreadedDisk {
     for (Duration wait_time{}; wait_time < request_timeout_; wait_time += kPollInterval) {
       PETAL_RETURN_IF_ERROR(CheckInterruption());
       if (future.wait_for(kPollInterval) == std::future_status::ready) return future.get();
+      if (refusal_.wait_for(0s) == std::future_status::ready) return refusal_.get();
     }
     return absl::DeadlineExceededError(
         "a disk request took longer than --timeout; check `petal status`");
@@ -59,6 +60,8 @@ class ThreadedDisk {
   Disk* disk_ = nullptr;
   uint64_t size_ = 0;
   Duration request_timeout_ = Duration::max();
+  std::promise<Status> refusal_promise_;
+  const std::shared_future<Status> refusal_ = refusal_promise_.get_future();
   std::promise<void> stop_posted_;
   std::thread thread_;
 };

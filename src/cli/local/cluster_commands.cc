@@ -7,13 +7,14 @@
 #include "cli/copies_option.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "cli/usage_error.h"
 
 namespace petal {
 namespace {
 
 constexpr uint32_t kMaxNodeCount = 10000;
 
-using ClusterAction = std::function<Status(const LocalCluster&, bool as_json)>;
+using ClusterAction = std::function<Status(const LocalCluster&, const GlobalOptions&)>;
 
 CLI::App& AddClusterCommand(CommandLine& command_line, CLI::App& group, const std::string& name,
                             const std::string& description, const ClusterAction& action) {
@@ -24,7 +25,7 @@ CLI::App& AddClusterCommand(CommandLine& command_line, CLI::App& group, const st
       ->required();
   command_line.SetAction(command, [directory, action](const GlobalOptions& global) {
     const Duration timeout = global.is_timeout_explicit ? global.timeout : 60s;
-    return action(LocalCluster(*directory, timeout), global.json);
+    return action(LocalCluster(*directory, timeout), global);
   });
   return command;
 }
@@ -69,12 +70,12 @@ void AddShapeOptions(CLI::App& command, ClusterShape& shape) {
 Status StartCluster(const LocalCluster& cluster, const ClusterShape& shape, bool as_json) {
   const std::filesystem::path& directory = cluster.GetDirectory();
   if (shape.device_size < blockstore::kMinDeviceSize) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("--device-size of {} bytes is below the minimum of {}; add a unit, as in 4G",
                     shape.device_size, FormatSize(blockstore::kMinDeviceSize)));
   }
   if (shape.timing.expulsion_timeout == 0s) {
-    return absl::InvalidArgumentError("--expulsion-timeout must be above 0");
+    return MakeUsageError("--expulsion-timeout must be above 0");
   }
   const bool is_new = !cluster.IsCreated() && shape.server_count != 0;
   PETAL_RETURN_IF_ERROR(is_new ? cluster.Create(shape) : cluster.Start());
@@ -92,11 +93,12 @@ Status StartCluster(const LocalCluster& cluster, const ClusterShape& shape, bool
   return absl::OkStatus();
 }
 
-Status AddServers(const LocalCluster& cluster, uint32_t count, bool as_json) {
-  PETAL_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, cluster.AddServers(count));
+Status AddServers(const LocalCluster& cluster, uint32_t count, const GlobalOptions& global) {
+  PETAL_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes,
+                         cluster.AddServers(count, global.request_id));
   std::vector<std::string> names(nodes.size());
   std::ranges::transform(nodes, names.begin(), &LocalNode::GetName);
-  PrintResult(as_json, {{"nodes", names}}, fmt::format("Added {}.\n", fmt::join(names, ", ")));
+  PrintResult(global.json, {{"nodes", names}}, fmt::format("Added {}.\n", fmt::join(names, ", ")));
   return absl::OkStatus();
 }
 
@@ -108,20 +110,20 @@ void AddClusterCommands(CommandLine& command_line) {
   AddClusterInitCommand(command_line, group);
 
   const auto shape = std::make_shared<ClusterShape>();
-  CLI::App& up = AddClusterCommand(command_line, group, "up",
-                                   "Create or restart a cluster, and wait until it is healthy",
-                                   [shape](const LocalCluster& cluster, bool as_json) {
-                                     return StartCluster(cluster, *shape, as_json);
-                                   });
+  CLI::App& up = AddClusterCommand(
+      command_line, group, "up", "Create or restart a cluster, and wait until it is healthy",
+      [shape](const LocalCluster& cluster, const GlobalOptions& global) {
+        return StartCluster(cluster, *shape, global.json);
+      });
   AddShapeOptions(up, *shape);
 
   const auto name = std::make_shared<std::string>();
   const auto disconnects_clients = std::make_shared<bool>();
   CLI::App& start_node = AddClusterCommand(
       command_line, group, "start-node", "Start one node, or replace its process if it is running",
-      [name, disconnects_clients](const LocalCluster& cluster, bool as_json) {
+      [name, disconnects_clients](const LocalCluster& cluster, const GlobalOptions& global) {
         PETAL_RETURN_IF_ERROR(cluster.RestartNode(*name, *disconnects_clients));
-        PrintResult(as_json, {{"node", *name}}, fmt::format("Started {}.\n", *name));
+        PrintResult(global.json, {{"node", *name}}, fmt::format("Started {}.\n", *name));
         return absl::OkStatus();
       });
   start_node.add_option("NODE", *name, "Such as storage-0, metadata-1 or gateway-0")->required();
@@ -129,17 +131,17 @@ void AddClusterCommands(CommandLine& command_line) {
                       "Stop a running gateway first, instead of taking over its connections");
 
   const auto count = std::make_shared<uint32_t>();
-  CLI::App& add_servers = AddClusterCommand(command_line, group, "add-servers",
-                                            "Add storage servers, and wait until they have joined",
-                                            [count](const LocalCluster& cluster, bool as_json) {
-                                              return AddServers(cluster, *count, as_json);
-                                            });
+  CLI::App& add_servers = AddClusterCommand(
+      command_line, group, "add-servers", "Add storage servers, and wait until they have joined",
+      [count](const LocalCluster& cluster, const GlobalOptions& global) {
+        return AddServers(cluster, *count, global);
+      });
   AddCountOption(add_servers, "--count", *count, 1, kMaxNodeCount, "How many")->required();
 
   AddClusterCommand(command_line, group, "down", "Stop every node, and keep the data",
-                    [](const LocalCluster& cluster, bool as_json) {
+                    [](const LocalCluster& cluster, const GlobalOptions& global) {
                       PETAL_RETURN_IF_ERROR(cluster.Stop());
-                      PrintResult(as_json, Json::object(), "Stopped the cluster.\n");
+                      PrintResult(global.json, Json::object(), "Stopped the cluster.\n");
                       return absl::OkStatus();
                     });
 }

@@ -5,6 +5,7 @@
 #include "cli/local/cluster_commands.h"
 #include "cli/local/node.h"
 #include "cli/output.h"
+#include "cli/usage_error.h"
 #include "daemon/config.h"
 #include "runtime/files.h"
 
@@ -22,7 +23,7 @@ Status InitializeCluster(const GlobalOptions& global, const InitOptions& options
   // The count cannot be changed later, and an even one tolerates no more failures than one less.
   const size_t count = options.metadata_addresses.size();
   if (count != 1 && count != 3 && count != 5) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("--metadata-servers lists {} addresses; give 1, 3 or 5", count));
   }
   const std::filesystem::path directory = std::filesystem::absolute(options.directory);

@@ -8,6 +8,7 @@
 #include "cli/credentials/authority.h"
 #include "cli/local/metrics_targets.h"
 #include "cli/local/ports.h"
+#include "cli/usage_error.h"
 #include "daemon/config.h"
 #include "daemon/credential_files.h"
 #include "daemon/node_config.h"
@@ -37,7 +38,7 @@ StatusOr<uint32_t> SelectBasePort(const ClusterShape& shape) {
                               shape.gateway_count + shape.server_count;
   if (shape.base_port == 0) return ChooseBasePort(port_count);
   if (shape.base_port + port_count - 1 <= kMaxPort) return shape.base_port;
-  return absl::InvalidArgumentError(
+  return MakeUsageError(
       fmt::format("the cluster needs {} ports, which do not fit above {}; use a lower --base-port",
                   port_count, shape.base_port));
 }
@@ -89,12 +90,12 @@ uint32_t AssignPorts(StorageConfig& config, uint32_t first_port) {
 
 Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterShape& shape) {
   if (shape.thread_count > shape.device_count) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("each thread needs a device; use --devices {} or more, or fewer --threads",
                     shape.thread_count));
   }
   if (shape.server_count != 0 && shape.server_count < shape.default_copy_count) {
-    return absl::InvalidArgumentError(
+    return MakeUsageError(
         fmt::format("--copies {0} needs --servers {0} or more", shape.default_copy_count));
   }
   PETAL_ASSIGN_OR_RETURN(uint32_t port, SelectBasePort(shape));

@@ -157,7 +157,8 @@ Status LocalCluster::RestartNode(const std::string& name, bool disconnects_clien
   return StartNodes({*node}, timeout_);
 }
 
-StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const {
+StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count,
+                                                          const std::string& request_id) const {
   PETAL_RETURN_IF_ERROR(ListNodes().status());
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory_));
   // Nothing is added to a cluster that is down.
@@ -165,9 +166,37 @@ StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const 
                          LoadClusterWithCredential(GetClusterConfigPath(directory_)));
   PETAL_RETURN_IF_ERROR(FetchClusterStatus(cluster, std::min<Duration>(timeout_, 10s)).status());
 
-  PETAL_ASSIGN_OR_RETURN(auto servers, AddServersToLayout(directory_, count));
-  PETAL_RETURN_IF_ERROR(StartNewServers(servers, timeout_));
+  // These files in a server's directory name the request that has added it.
+  constexpr const char* kRequestFile = "request";
+  constexpr const char* kFinishedRequestFile = "finished-request";
+  const std::string request = fmt::format("{} {}", count, request_id);
+  std::vector<LocalNode> servers;
+  bool is_finished = false;
+  for (const LocalNode& node : SelectNodes(ListLocalNodes(directory_), pb::ROLE_STORAGE)) {
+    const auto has_request = [&](const char* file) {
+      return ReadFile(node.GetDirectory() / file).value_or("") == request;
+    };
+    is_finished |= has_request(kFinishedRequestFile);
+    if (has_request(kRequestFile)) servers.push_back(node);
+  }
+  if (is_finished) return servers;
+  if (servers.size() < count) {
+    PETAL_ASSIGN_OR_RETURN(const auto added,
+                           AddServersToLayout(directory_, count - servers.size()));
+    servers.insert(servers.end(), added.begin(), added.end());
+  }
+  const auto record_request = [&](const char* file) {
+    Status status;
+    for (const LocalNode& node : servers) {
+      if (!request_id.empty()) status.Update(WriteFile(node.GetDirectory() / file, request));
+    }
+    return status;
+  };
+  PETAL_RETURN_IF_ERROR(record_request(kRequestFile));
+  PETAL_ASSIGN_OR_RETURN(auto stopped_servers, ResumeAndListStoppedNodes(servers));
+  PETAL_RETURN_IF_ERROR(StartNewServers(std::move(stopped_servers), timeout_));
   PETAL_RETURN_IF_ERROR(WaitUntilJoined(servers));
+  PETAL_RETURN_IF_ERROR(record_request(kFinishedRequestFile));
   return servers;
 }
 

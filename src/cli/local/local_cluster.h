@@ -33,7 +33,7 @@ class LocalCluster {
   Status RestartNode(const std::string& name, bool disconnects_clients) const;
 
   // Starts more storage servers and waits until they have joined; rebalancing continues after that.
-  StatusOr<std::vector<LocalNode>> AddServers(uint32_t count) const;
+  StatusOr<std::vector<LocalNode>> AddServers(uint32_t count, const std::string& request_id) const;
 
   Status Stop() const;
 

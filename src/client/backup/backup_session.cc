@@ -49,16 +49,24 @@ Task<Status> BackupSession::DetachAll() {
 
 Task<> BackupSession::WatchWait(std::function<void(Status)> end_wait) {
   constexpr Duration kInterval = 50ms;
+  const auto is_throttled = [](const auto& entry) {
+    return entry.second != nullptr && entry.second->IsThrottled();
+  };
+  TaskScope credential_watcher;
+  credential_watcher.Spawn(gateway_.WatchCredential(admin_, end_wait));
   // The count of intervals omits the time for which this process is suspended.
-  for (Duration wait_time{}; wait_time < options_.request_timeout; wait_time += kInterval) {
+  for (Duration wait_time{}; wait_time < options_.request_timeout;) {
     co_await Sleep(loop_, kInterval);
     if (const Status status = CheckInterruption(); !status.ok()) co_return end_wait(status);
+    if (!is_cleaning_up_ || std::ranges::none_of(attachments_, is_throttled))
+      wait_time += kInterval;
   }
   end_wait(absl::DeadlineExceededError(
       "a disk request took longer than --timeout; check `petal status`"));
 }
 
 void BackupSession::IgnoreInterruptions() {
+  is_cleaning_up_ = true;
   options_.check_interruption = nullptr;
   options_.request_timeout = options_.timeout;
 }

@@ -38,12 +38,14 @@ class BackupSession {
     return admin_.Call(request, options_.timeout);
   }
   Task<StatusOr<pb::DiskInfo>> FetchDisk();
+  Task<Status> WaitForRegistration() { return gateway_.WaitForRegistration(admin_); }
 
   // An empty `snapshot` selects the writable disk. Call DetachAll later, even if this fails.
   Task<StatusOr<std::shared_ptr<Disk>>> AttachExport(std::string snapshot);
   Task<Status> DetachAll();
 
-  // Fails after an interruption or the request timeout. `Result` is a Status or StatusOr.
+  // Fails after an interruption, the revocation of the credential, or the request timeout. `Result`
+  // is a Status or StatusOr.
   template <typename Result>
   Task<Result> WaitForResult(Future<Result> future) {
     PETAL_CO_RETURN_IF_ERROR(CheckInterruption());
@@ -51,7 +53,8 @@ class BackupSession {
     if (!future.await_ready()) watcher.Spawn(WatchWait(future.GetSetter()));
     co_return co_await future;
   }
-  // For a cleanup: later waits ignore interruptions, but end after `timeout`.
+  // For a cleanup: later waits ignore interruptions, but end after `timeout`, which does not
+  // count the time in which requests wait for the disk's limits.
   void IgnoreInterruptions();
 
   // The progress of a comparison, until bytes are planned.
@@ -72,6 +75,7 @@ class BackupSession {
   TemporaryGateway gateway_;
   // By export name. An entry is null if its attach has failed.
   std::map<std::string, std::shared_ptr<Disk>> attachments_;
+  bool is_cleaning_up_ = false;
   uint64_t done_bytes_ = 0;
   uint64_t total_bytes_ = 0;
 };

@@ -22,6 +22,9 @@ using DiskRanges = std::vector<DiskRange>;
 // Joins `range` to the last one if it continues that, and omits an empty one.
 void AppendRange(DiskRanges& ranges, DiskRange range);
 uint64_t CountRangeBytes(const DiskRanges& ranges, bool has_data);
+DiskRanges FilterRanges(DiskRanges ranges, bool has_data);
+// Returns the parts of `ranges` that lie outside `excluded`.
+DiskRanges SubtractRanges(const DiskRanges& ranges, const DiskRanges& excluded);
 
 // Returns the ranges in which `disk` may differ from its earlier snapshot `base`. Only the
 // growth within a partial last block of `base` starts inside a block.
@@ -48,22 +51,33 @@ class RangeReader {
     std::string data;
   };
 
-  RangeReader(BackupSession& session, Disk& disk, const DiskRanges& ranges);
+  // With `lost_ranges`, a block without an intact copy reads as zeros, and is appended there.
+  RangeReader(BackupSession& session, Disk& disk, const DiskRanges& ranges,
+              DiskRanges* lost_ranges = nullptr);
 
   bool IsAtEnd() const { return reads_.empty() && next_range_ == ranges_.end(); }
   Task<StatusOr<Chunk>> ReadChunk();
 
  private:
+  using ChunkFuture = Future<StatusOr<Chunk>>;
+
+  ChunkFuture SendRead(DiskRange range);
   void StartRead();
+  Task<StatusOr<Chunk>> ReadIntactBlocks(DiskRange range);
 
   BackupSession& session_;
   Disk& disk_;
   const DiskRanges& ranges_;
+  DiskRanges* const lost_ranges_;
   DiskRanges::const_iterator next_range_;
   uint64_t next_offset_ = 0;
-  std::deque<Future<StatusOr<Chunk>>> reads_;
+  std::deque<std::pair<DiskRange, ChunkFuture>> reads_;
   uint64_t pending_bytes_ = 0;
 };
+
+// Reads the data that `disk` has in `ranges`, and returns the parts without an intact copy.
+Task<StatusOr<DiskRanges>> FindLostRanges(BackupSession& session, Disk& disk,
+                                          const DiskRanges& ranges);
 
 // Writes disjoint ranges concurrently. The arguments must outlive it.
 class RangeWriter {

@@ -140,8 +140,8 @@ Task<StatusOr<RangeReader::Chunk>> IncrementReader::ReadChunk() {
   RangeReader::Chunk chunk;
   if (record.type == IncrementRecord::kEnd) {
     digest_ = {record.offset, record.length};
-    PETAL_CO_ASSIGN_OR_RETURN(bytes, co_await PeekBytes(1));
-    if (bytes.empty()) co_return chunk;
+    PETAL_CO_ASSIGN_OR_RETURN(bytes, co_await PeekBytes(kIncrementMagic.size()));
+    if (bytes.empty() || (allows_padding_ && bytes != kIncrementMagic)) co_return chunk;
     co_return absl::InvalidArgumentError(fmt::format(
         "the file continues after the increment's {} bytes; import one at a time", offset_));
   }

@@ -64,7 +64,9 @@ class IncrementWriter {
 // Returns only what it has verified. A truncated or damaged file fails with InvalidArgument.
 class IncrementReader {
  public:
-  explicit IncrementReader(IncrementSource source) : source_(std::move(source)) {}
+  // With `allows_padding`, anything but another increment may follow the end, as on a block device.
+  IncrementReader(IncrementSource source, bool allows_padding)
+      : source_(std::move(source)), allows_padding_(allows_padding) {}
 
   // Call it first.
   Task<StatusOr<IncrementHeader>> ReadHeader();
@@ -81,6 +83,7 @@ class IncrementReader {
   Status MakeDamageError() const;
 
   IncrementSource source_;
+  const bool allows_padding_;
   std::string buffer_;
   // In the file.
   uint64_t buffer_offset_ = 0;

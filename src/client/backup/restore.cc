@@ -11,6 +11,12 @@
 namespace petal {
 namespace {
 
+const DiskRanges kNoRanges;
+
+RangeReader::Chunk SliceChunk(const RangeReader::Chunk& chunk, DiskRange range) {
+  return {range, chunk.data.substr(range.offset - chunk.range.offset, range.length)};
+}
+
 // One command, from its BeginRestore to its FinishRestore.
 class Restore {
  public:
@@ -18,6 +24,8 @@ class Restore {
   virtual ~Restore() = default;
 
   Task<StatusOr<RestoreResult>> Run(uint64_t min_size) {
+    // The leader takes a restore whose gateway is not connected for an abandoned one.
+    PETAL_CO_RETURN_IF_ERROR(co_await session_.WaitForRegistration());
     pb::AdminRequest request;
     pb::AdminRequest::BeginRestore& begin = *request.mutable_begin_restore();
     begin.set_disk(session_.GetDiskName());
@@ -32,13 +40,14 @@ class Restore {
     const StatusOr<RestoreResult> result = co_await WriteContent();
     if (!result.ok()) {
       session_.IgnoreInterruptions();
-      status = co_await UndoWrites();
+      status = co_await UndoWrites(kNoRanges);
     }
     const Status detached = co_await session_.DetachAll();
     status.Update(detached);
     const RestoreResult outcome =
         result.value_or(RestoreResult{undo_.size_bytes(), undo_.digest()});
     if (status.ok()) status = co_await EndReservation(outcome);
+    if (absl::IsDataLoss(status)) co_return MarkUndoImpossible(result.status());
     if (!status.ok()) co_return MarkUnfinished(result.ok() ? status : result.status());
     if (result.ok()) co_return result;
     co_return Status(result.status().code(),
@@ -52,35 +61,60 @@ class Restore {
   BackupSession& GetSession() const { return session_; }
   pb::SnapshotInfo& GetUndoSnapshot() { return undo_; }
 
-  Task<StatusOr<RestoreResult>> CopySnapshot(std::string snapshot) {
+  // Leaves the ranges `excluded` as they are.
+  Task<StatusOr<RestoreResult>> CopySnapshot(std::string snapshot, bool accepts_data_loss,
+                                             const DiskRanges& excluded) {
     PETAL_CO_ASSIGN_OR_RETURN(const auto source, co_await session_.AttachExport(snapshot));
     PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
-    PETAL_CO_ASSIGN_OR_RETURN(DiskRanges ranges,
+    PETAL_CO_ASSIGN_OR_RETURN(DiskRanges changes,
                               co_await ListChangedRanges(session_, *disk_, snapshot));
-    ranges = AlignChangedRanges(ranges);
-    PETAL_CO_ASSIGN_OR_RETURN(ranges, co_await ClassifyRanges(session_, *source, ranges));
-    const RestoreResult result{.size_bytes = undo_.size_bytes(),
-                               .data_bytes = CountRangeBytes(ranges, /*has_data=*/true),
-                               .zero_bytes = CountRangeBytes(ranges, /*has_data=*/false)};
+    changes = SubtractRanges(AlignChangedRanges(changes), excluded);
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskRanges ranges,
+                              co_await ClassifyRanges(session_, *source, changes));
+    RestoreResult result{.size_bytes = undo_.size_bytes(),
+                         .data_bytes = CountRangeBytes(ranges, /*has_data=*/true),
+                         .zero_bytes = CountRangeBytes(ranges, /*has_data=*/false)};
     const bool is_undo = snapshot == undo_.name();
-    if (!is_undo) PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result.data_bytes));
-    for (RangeReader reader(session_, *source, ranges); !reader.IsAtEnd();) {
+    if (!is_undo) {
+      PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result.data_bytes));
+      PETAL_CO_RETURN_IF_ERROR(co_await FindIrreversibleRanges(ranges));
+    }
+    DiskRanges* const lost_ranges = accepts_data_loss ? &result.lost_ranges : nullptr;
+    for (RangeReader reader(session_, *source, ranges, lost_ranges); !reader.IsAtEnd();) {
       PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
       PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(chunk)));
     }
+    // Even the trim of a hole can need space, for a clone's partial last block. A clone's tombstone
+    // is listed as zero too, but shows the parent.
+    changes = FilterRanges(changes, /*has_data=*/false);
+    PETAL_CO_ASSIGN_OR_RETURN(changes, co_await ClassifyRanges(session_, *disk_, changes));
+    holes_ = SubtractRanges(holes_, FilterRanges(changes, /*has_data=*/false));
     if (!is_undo) PETAL_CO_RETURN_IF_ERROR(co_await AllocateForTrims());
     PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
     co_return result;
   }
 
   // Also those of an earlier, unfinished command.
-  Task<Status> UndoWrites() {
+  Task<Status> UndoWrites(const DiskRanges& excluded) {
     if (writer_ == nullptr && !IsResumed()) co_return absl::OkStatus();
     MarkCovered("client.undo_restore");
     holes_.clear();
+    irreversible_ranges_.clear();
+    irreversible_chunks_.clear();
     if (writer_ != nullptr) PETAL_CO_RETURN_IF_ERROR(co_await writer_->DiscardErrors());
-    const StatusOr<RestoreResult> result = co_await CopySnapshot(undo_.name());
+    const StatusOr<RestoreResult> result =
+        co_await CopySnapshot(undo_.name(), /*accepts_data_loss=*/false, excluded);
     co_return result.status();
+  }
+
+  // Call it before the data of `ranges` is written. A block whose former content is lost cannot be
+  // written back, so WriteChunk leaves it for FinishWrites.
+  Task<Status> FindIrreversibleRanges(const DiskRanges& ranges) {
+    const DiskRanges data_ranges = FilterRanges(ranges, /*has_data=*/true);
+    PETAL_CO_ASSIGN_OR_RETURN(const auto former_disk, co_await session_.AttachExport(undo_.name()));
+    PETAL_CO_ASSIGN_OR_RETURN(irreversible_ranges_,
+                              co_await FindLostRanges(session_, *former_disk, data_ranges));
+    co_return absl::OkStatus();
   }
 
   // A restore that fails for lack of space is undone, but would have filled the cluster.
@@ -106,8 +140,20 @@ class Restore {
 
   // Holes wait for FinishWrites. Until then an undo only overwrites blocks, which needs no space.
   Task<Status> WriteChunk(RangeReader::Chunk chunk) {
-    if (chunk.range.has_data) co_return co_await writer_->WriteChunk(std::move(chunk));
-    AppendRange(holes_, chunk.range);
+    if (!chunk.range.has_data) {
+      AppendRange(holes_, chunk.range);
+      co_return absl::OkStatus();
+    }
+    const DiskRanges whole(1, chunk.range);
+    const DiskRanges reversible = SubtractRanges(whole, irreversible_ranges_);
+    const DiskRanges irreversible = SubtractRanges(whole, reversible);
+    if (irreversible.empty()) co_return co_await writer_->WriteChunk(std::move(chunk));
+    for (const DiskRange& range : irreversible)
+      irreversible_chunks_.push_back(SliceChunk(chunk, range));
+    for (const DiskRange& range : reversible) {
+      RangeReader::Chunk slice = SliceChunk(chunk, range);
+      PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(std::move(slice)));
+    }
     co_return absl::OkStatus();
   }
 
@@ -128,13 +174,14 @@ class Restore {
       AppendRange(refusable, {begin, range.GetEnd() - begin});
     }
     PETAL_CO_ASSIGN_OR_RETURN(refusable, co_await ClassifyRanges(session_, *disk_, refusable));
+    PETAL_CO_RETURN_IF_ERROR(co_await FindIrreversibleRanges(refusable));
     for (const DiskRange& range : refusable) {
       if (!range.has_data) continue;
       for (uint64_t offset = range.offset; offset < range.GetEnd();
            offset += RangeReader::kMaxChunkSize) {
         const uint64_t length = std::min(range.GetEnd() - offset, RangeReader::kMaxChunkSize);
         RangeReader::Chunk zeros{{offset, length, /*has_data=*/true}, std::string(length, '\0')};
-        PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(std::move(zeros)));
+        PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(zeros)));
       }
       holes_.push_back({range.offset, range.length});
     }
@@ -145,7 +192,11 @@ class Restore {
   Task<Status> FinishWrites() {
     PETAL_CO_RETURN_IF_ERROR(co_await writer_->FinishWrites());
     // Undoing a trim would need space, so the restore finishes instead.
-    if (!holes_.empty()) session_.IgnoreInterruptions();
+    if (!holes_.empty() || !irreversible_chunks_.empty()) session_.IgnoreInterruptions();
+    for (RangeReader::Chunk& chunk : irreversible_chunks_)
+      PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(std::move(chunk)));
+    irreversible_chunks_.clear();
+    PETAL_CO_RETURN_IF_ERROR(co_await writer_->FinishWrites());
     for (const DiskRange& hole : holes_) {
       const RangeReader::Chunk chunk{hole};
       PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(chunk));
@@ -183,17 +234,27 @@ class Restore {
                         GetMessage(status), session_.GetDiskName())};
   }
 
+  Status MarkUndoImpossible(const Status& status) const {
+    return {status.code(),
+            fmt::format("{}; the restore is unfinished, and blocks of the former content have no "
+                        "intact copy, so run the command again, or undo it with zeros for those "
+                        "blocks: `petal snapshot rollback {} --accept-data-loss`",
+                        GetMessage(status), session_.GetExportName(undo_.name()))};
+  }
+
   BackupSession& session_;
   pb::SnapshotInfo undo_;
   std::shared_ptr<Disk> disk_;
   std::unique_ptr<RangeWriter> writer_;
   DiskRanges holes_;
+  DiskRanges irreversible_ranges_;
+  std::vector<RangeReader::Chunk> irreversible_chunks_;
 };
 
 class Rollback final : public Restore {
  public:
-  Rollback(BackupSession& session, std::string snapshot)
-      : Restore(session), snapshot_(std::move(snapshot)) {}
+  Rollback(BackupSession& session, std::string snapshot, bool accepts_data_loss)
+      : Restore(session), snapshot_(std::move(snapshot)), accepts_data_loss_(accepts_data_loss) {}
 
   Task<StatusOr<pb::SnapshotInfo>> FetchSnapshot() {
     PETAL_CO_ASSIGN_OR_RETURN(const pb::DiskInfo info, co_await GetSession().FetchDisk());
@@ -205,26 +266,29 @@ class Rollback final : public Restore {
   Task<StatusOr<RestoreResult>> WriteContent() override {
     PETAL_CO_ASSIGN_OR_RETURN(const auto source, co_await GetSession().AttachExport(snapshot_));
     PETAL_CO_ASSIGN_OR_RETURN(const pb::SnapshotInfo info, co_await FetchSnapshot());
-    PETAL_CO_ASSIGN_OR_RETURN(RestoreResult result, co_await CopySnapshot(snapshot_));
-    result.digest = info.digest();
+    PETAL_CO_ASSIGN_OR_RETURN(RestoreResult result,
+                              co_await CopySnapshot(snapshot_, accepts_data_loss_, kNoRanges));
+    if (result.lost_ranges.empty()) result.digest = info.digest();
     co_return result;
   }
 
   const std::string snapshot_;
+  const bool accepts_data_loss_;
 };
 
 class IncrementImport final : public Restore {
  public:
-  IncrementImport(BackupSession& session, IncrementSource source)
-      : Restore(session), source_(std::move(source)) {}
+  IncrementImport(BackupSession& session, IncrementSource source, bool allows_padding)
+      : Restore(session), source_(std::move(source)), allows_padding_(allows_padding) {}
 
   // Reads the whole file, and returns the size of the disk after it.
   Task<StatusOr<uint64_t>> VerifyIncrement() {
-    IncrementReader reader(source_);
+    IncrementReader reader(source_, allows_padding_);
     PETAL_CO_ASSIGN_OR_RETURN(header_, co_await reader.ReadHeader());
     while (true) {
       PETAL_CO_ASSIGN_OR_RETURN(const RangeReader::Chunk chunk, co_await reader.ReadChunk());
       if (chunk.range.length == 0) break;
+      AppendRange(ranges_, chunk.range);
       (chunk.range.has_data ? result_.data_bytes : result_.zero_bytes) += chunk.range.length;
       GetSession().AddDoneBytes(chunk.data.size());
     }
@@ -256,9 +320,10 @@ class IncrementImport final : public Restore {
   Task<StatusOr<RestoreResult>> WriteContent() override {
     PETAL_CO_RETURN_IF_ERROR(co_await CheckBase());
     PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result_.data_bytes));
-    PETAL_CO_RETURN_IF_ERROR(co_await UndoWrites());
+    PETAL_CO_RETURN_IF_ERROR(co_await UndoWrites(/*excluded=*/ranges_));
     PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
-    IncrementReader reader(source_);
+    PETAL_CO_RETURN_IF_ERROR(co_await FindIrreversibleRanges(ranges_));
+    IncrementReader reader(source_, allows_padding_);
     PETAL_CO_ASSIGN_OR_RETURN(const IncrementHeader header, co_await reader.ReadHeader());
     while (header == header_) {
       PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
@@ -274,21 +339,25 @@ class IncrementImport final : public Restore {
   }
 
   const IncrementSource source_;
+  const bool allows_padding_;
   IncrementHeader header_;
+  DiskRanges ranges_;
   RestoreResult result_;
 };
 
 }  // namespace
 
-Task<StatusOr<RestoreResult>> RollBackDisk(BackupSession& session, std::string snapshot) {
-  Rollback rollback(session, std::move(snapshot));
+Task<StatusOr<RestoreResult>> RollBackDisk(BackupSession& session, std::string snapshot,
+                                           bool accepts_data_loss) {
+  Rollback rollback(session, std::move(snapshot), accepts_data_loss);
   const StatusOr<pb::SnapshotInfo> info = co_await rollback.FetchSnapshot();
   PETAL_CO_RETURN_IF_ERROR(info.status());
   co_return co_await rollback.Run(/*min_size=*/0);
 }
 
-Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source) {
-  IncrementImport restore(session, std::move(source));
+Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source,
+                                              bool allows_padding) {
+  IncrementImport restore(session, std::move(source), allows_padding);
   PETAL_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await restore.VerifyIncrement());
   co_return co_await restore.Run(size);
 }

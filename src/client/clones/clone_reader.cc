@@ -73,6 +73,24 @@ void CloneReader::ApplyDiskView(const pb::DiskView& view) {
   }
 }
 
+CloneReader* CloneReader::FindParent() const {
+  const auto entry = context_.GetCloneReaders().find(link_.disk());
+  // A parent is older than its clones, which rules out a cycle.
+  const bool is_valid = link_.disk() < id_ && entry != context_.GetCloneReaders().end() &&
+                        entry->second->segments_.size() == segments_.size();
+  return is_valid ? entry->second : nullptr;
+}
+
+bool CloneReader::HasRecoveredAncestor() const {
+  const auto is_recovered = [](const Segment& segment) {
+    return segment.GetView().config.reset_generation != 0;
+  };
+  for (const CloneReader* disk = FindParent(); disk != nullptr; disk = disk->FindParent()) {
+    if (std::ranges::any_of(disk->segments_, is_recovered)) return true;
+  }
+  return false;
+}
+
 bool CloneReader::HasStuckReadOfClone() const {
   return has_served_clone_ && std::ranges::any_of(segments_, [](const Segment& segment) {
            return segment.HasRequests() && segment.IsStuck();
@@ -188,15 +206,13 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
       if (!assembly->is_cancelled) FinishPart(*assembly, part, status, payload);
     };
   };
-  const auto entry = context_.GetCloneReaders().find(link_.disk());
-  // A parent is older than its clones, which rules out a cycle.
-  if (link_.disk() >= id_ || entry == context_.GetCloneReaders().end() ||
-      entry->second->segments_.size() != segments_.size()) {
+  CloneReader* const found_parent = FindParent();
+  if (found_parent == nullptr) {
     return context_.Post([on_done = begin_part(blocks)] {
       on_done(absl::DataLossError("the clone's parent is lost"), {});
     });
   }
-  CloneReader& parent = *entry->second;
+  CloneReader& parent = *found_parent;
   const IoOperation operation = assembly->read.operation;
   const uint64_t limit =
       operation == IoOperation::kRead ? parent.segments_[assembly->segment].GetBlockLimit() : 0;

@@ -24,6 +24,9 @@ class CloneReader {
   // Call it after the segments have got the views of the same update.
   void ApplyDiskView(const pb::DiskView& view);
   bool HasParent() const { return link_.layer() != 0; }
+  // Returns whether `disk recover` has ever replaced a segment of an ancestor.
+  bool HasRecoveredAncestor() const;
+  FeatureLevel GetFeatureLevel() const { return context_.GetFeatureLevel(); }
   // Returns whether a read that it serves for a clone may wait for a stuck segment.
   bool HasStuckReadOfClone() const;
   // Its destruction would leave such a read unanswered.
@@ -47,6 +50,8 @@ class CloneReader {
   struct Assembly;
   using AssemblyPointer = std::shared_ptr<Assembly>;
 
+  // Returns null without a parent, or if that is lost.
+  CloneReader* FindParent() const;
   AssemblyPointer CreateAssembly(uint32_t segment, SegmentRead read);
   // Cancels the unfinished parts.
   SegmentRead TakeRead(Assembly& assembly);

@@ -14,19 +14,37 @@ constexpr size_t kMaxStripesInFlight = 16;
 constexpr Duration kReportInterval = 250ms;
 constexpr Duration kLeaderRetryInterval = 100ms;
 constexpr Duration kRestartDelay = 1s;
+constexpr Duration kTurnTimeout = 500ms;
 
 }  // namespace
 
 void Flattener::Update(const pb::DiskView& view, Generation generation) {
-  if (!view.has_flatten_block()) generation = 0;
-  if (std::exchange(generation_, generation) == generation) return;
+  const bool has_turn = view.is_shared() && generation != ended_generation_;
+  if (!view.has_flatten_block() || (view.release_requested() && !has_turn)) generation = 0;
+  if (generation_ == generation) return;
   tasks_.CancelAll();
   report_task_.CancelAll();
+  // It precedes the release. A shared disk may change its owner more often than kReportInterval.
+  if (generation_ != 0 && view.generation() == generation_ && view.has_flatten_block() &&
+      next_block_ > view.flatten_block()) {
+    report_task_.Spawn(CallLeader(pb::OwnerRequest::ADVANCE_FLATTEN, absl::OkStatus()));
+  }
+  generation_ = generation;
   if (generation == 0) return;
   id_ = view.id();
   next_block_ = view.flatten_block();
+  start_feature_level_ = reader_.GetFeatureLevel();
   if (next_block_ != 0) MarkCovered("client.flatten_resumed");
+  ScheduleTurnEnd(kTurnTimeout);
   tasks_.Spawn(Run(view.parent().block_count()));
+}
+
+void Flattener::ScheduleTurnEnd(Duration delay) {
+  if (ended_generation_ == generation_) return;
+  turn_timer_.Start(delay, [this] {
+    ended_generation_ = generation_;
+    on_turn_end_();
+  });
 }
 
 // The view that follows its last request cancels it, unless the flatten was started again at once.
@@ -44,6 +62,7 @@ Task<Status> Flattener::CopyBlocks(uint64_t block_count) {
   Time report_time = loop_.GetTime() + kReportInterval;
   const auto advance = [&](uint64_t block) {
     next_block_ = block;
+    ScheduleTurnEnd(Duration::zero());
     if (loop_.GetTime() < report_time || report_task_.GetTaskCount() != 0) return;
     report_time = loop_.GetTime() + kReportInterval;
     report_task_.Spawn(CallLeader(pb::OwnerRequest::ADVANCE_FLATTEN, absl::OkStatus()));
@@ -148,7 +167,12 @@ Task<Status> Flattener::FillBlocks(SegmentBlocks part) {
     request.on_done = filled.GetSetter();
     request.fill = fill;
     pipeline_.Submit(request);
-    PETAL_CO_RETURN_IF_ERROR(co_await filled);
+    const Status status = co_await filled;
+    if (absl::IsUnavailable(status)) {
+      co_await Sleep(loop_, kRestartDelay);
+      continue;
+    }
+    PETAL_CO_RETURN_IF_ERROR(status);
     part.blocks.begin = fill->end_block;
   }
   co_return absl::OkStatus();
@@ -174,6 +198,14 @@ Task<> Flattener::CallLeader(pb::OwnerRequest::Action action, Status error) {
   message.set_disk(id_);
   message.set_generation(generation_);
   message.set_flatten_block(next_block_);
+  // Below this level, a recovery keeps the position, and a fill keeps the tombstones that show the
+  // recovered data. The unlink would turn both into zeros.
+  if (start_feature_level_ < kFeatureLevelV07 && reader_.HasRecoveredAncestor()) {
+    message.set_action(pb::OwnerRequest::ADVANCE_FLATTEN);
+    message.clear_flatten_block();
+    error = absl::FailedPreconditionError(
+        "an ancestor has had a `disk recover`, so every node must first be upgraded to 0.7.0");
+  }
   if (!error.ok()) *message.mutable_flatten_error() = Encode(error);
   while (true) {
     if (const auto channel = leader_.GetChannel()) {

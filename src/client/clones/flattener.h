@@ -14,20 +14,25 @@ namespace petal {
 // commits its position to the global state, where the next owner finds it.
 class Flattener {
  public:
+  // `on_turn_end` is called once Update would no longer delay a release.
   Flattener(EventLoop& loop, LeaderLink& leader, CloneReader& reader, RequestPipeline& pipeline,
-            uint32_t segment_count)
+            uint32_t segment_count, Callback on_turn_end)
       : loop_(loop),
         leader_(leader),
         reader_(reader),
         pipeline_(pipeline),
-        segment_count_(segment_count) {}
+        segment_count_(segment_count),
+        on_turn_end_(std::move(on_turn_end)) {}
 
-  // Starts or stops. `generation` is 0 unless this gateway admits requests as the owner.
+  // Starts or stops. `generation` is 0 unless this gateway is the owner. A request to release a
+  // shared disk stops it only after its turn: until the position advances, or a timeout.
   void Update(const pb::DiskView& view, Generation generation);
+  bool IsRunning() const { return generation_ != 0; }
 
  private:
   using Payload = StatusOr<std::vector<uint8_t>>;
 
+  void ScheduleTurnEnd(Duration delay);
   Task<> Run(uint64_t block_count);
   Task<Status> CopyBlocks(uint64_t block_count);
   // Returns a block up to which no ancestor has data, from `next_block_` on.
@@ -45,10 +50,16 @@ class Flattener {
   CloneReader& reader_;
   RequestPipeline& pipeline_;
   const uint32_t segment_count_;
+  Callback on_turn_end_;
+  // The last generation whose turn has ended.
+  Generation ended_generation_ = 0;
+  Timer turn_timer_{loop_};
   DiskId id_ = 0;
   // 0 while it is stopped.
   Generation generation_ = 0;
   uint64_t next_block_ = 0;
+  // The cluster's level when next_block_ was taken from a view.
+  FeatureLevel start_feature_level_ = 0;
   TaskScope report_task_;
   TaskScope tasks_;
 };

@@ -13,6 +13,8 @@
 
 namespace petal {
 
+class ParentHoles;
+
 // The space that an admitted write may take on one store, until it is durable.
 struct SpaceClaim {
   StoreCondition* store = nullptr;
@@ -30,8 +32,8 @@ struct SegmentBlocks {
 
 // The parent's data that a flatten copies into one stripe.
 struct Fill {
-  // Sets the last two fields from the reply to a kPrepareFill.
-  Status BuildPayload(ByteSpan reply);
+  // Sets the last two fields from the reply to a kPrepareFill. See MaySkipFill.
+  Status BuildPayload(ByteSpan reply, bool may_skip);
 
   SegmentBlocks part;
   // It is issued only in this ownership period. Another owner may have unlinked the parent and
@@ -64,6 +66,8 @@ struct Request {
     std::string data;
     std::string unmerged_data;
     std::vector<BlockRange> allocated;
+    // Replaces `data` if that is in a PayloadStore.
+    std::shared_ptr<const uint8_t> payload;
   };
 
   Kind kind = Kind::kRead;
@@ -116,6 +120,8 @@ struct Request {
   bool covers_data = false;
   // For kZero in a clone: by segment, the ascending ranges in which it must hide the parent's data.
   std::map<uint32_t, std::vector<BlockRange>> whiteouts;
+  // For repeated zeros in a clone: where a cut needs no whiteouts. A successor process lacks it.
+  std::shared_ptr<ParentHoles> parent_holes;
   // For kFill, unless a previous process has issued it.
   std::shared_ptr<Fill> fill;
   // The ownership period in which the write was prepared: its requester, holes, space and edges. It

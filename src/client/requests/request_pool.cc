@@ -28,9 +28,9 @@ void RequestPool::Recycle(Request& request) {
 
 const Request* RequestPool::FindOldestRequest() const {
   if (!HasRequests()) return nullptr;
-  const Request& oldest =
-      *std::ranges::min_element(requests_.GetObjects(), {}, &Request::admission_time);
-  return oldest.admission_time == Time::max() ? nullptr : &oldest;
+  const Request* oldest =
+      std::ranges::min(requests_.ListUsedObjects(), {}, &Request::admission_time);
+  return oldest->admission_time == Time::max() ? nullptr : oldest;
 }
 
 void RequestPool::Fail(Request& request, const Status& status) {

@@ -19,6 +19,14 @@ class Requester {
   // again shortly. It must not call the disk.
   virtual State CheckOpenSince(Time time) = 0;
 
+  // Behind a proxy, kOpen proves nothing. These two return false if the client may have closed
+  // before a request that another gateway has served by `time`, or before a request of another
+  // connection for these bytes.
+  virtual bool MayFollowOtherGateway(Time /*time*/) const { return true; }
+  virtual bool MayFollowOtherConnections(uint64_t /*offset*/, uint64_t /*length*/) const {
+    return true;
+  }
+
   // One of its writes may wait for minutes, because the state stays kUnknown. It must not call the
   // disk.
   virtual void HandleSuspendedWrite() {}

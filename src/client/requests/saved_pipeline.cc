@@ -67,7 +67,8 @@ ByteSpan FindSegmentWriteData(const pb::SavedSegmentWrite& saved, const Request&
   return ByteSpan(request.edge_blocks).subspan(saved.edge_blocks_offset(), length);
 }
 
-void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedRequest& saved) {
+void SaveRequest(const Request& request, bool has_segment_writes, PayloadStore* payloads,
+                 pb::SavedRequest& saved) {
   saved.set_id(request.id);
   if (request.kind == Request::Kind::kWrite) saved.set_kind(pb::SavedRequest::WRITE);
   if (request.kind == Request::Kind::kZero) saved.set_kind(pb::SavedRequest::ZERO);
@@ -77,7 +78,12 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
   saved.set_length(request.length);
   saved.set_layer(request.layer);
   const bool has_result = request.is_merged && !request.IsWrite();
-  *saved.mutable_data() = AsStringView(has_result ? request.read_buffer : request.write_data);
+  if (const auto offset = payloads ? payloads->SavePayload(request.write_data) : std::nullopt) {
+    saved.set_payload_offset(*offset);
+    saved.set_payload_length(request.write_data.size());
+  } else {
+    *saved.mutable_data() = AsStringView(has_result ? request.read_buffer : request.write_data);
+  }
   saved.set_start_time(SaveTime(request.start_time));
   saved.set_admission_time(SaveTime(request.admission_time));
   saved.set_overtake_time(SaveTime(request.overtake_time));
@@ -114,7 +120,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
 }
 
 // Restores all but `merged_requests` and `space_claims`. Moves the data out of `saved`.
-void RestoreRequest(pb::SavedRequest& saved, Request& request) {
+void RestoreRequest(pb::SavedRequest& saved, PayloadStore* payloads, Request& request) {
   static ClosedRequester closed_requester;
   request.id = saved.id();
   if (saved.kind() == pb::SavedRequest::WRITE) request.kind = Request::Kind::kWrite;
@@ -126,12 +132,16 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
   request.layer = saved.layer();
   request.on_done = [](const Status&) {};
   request.restored_buffers = std::make_unique<Request::RestoredBuffers>();
-  auto& [data, unmerged_data, allocated] = *request.restored_buffers;
+  auto& [data, unmerged_data, allocated, payload] = *request.restored_buffers;
   request.allocated = &allocated;
   data = std::move(*saved.mutable_data());
   unmerged_data = std::move(*saved.mutable_unmerged_data());
   if (request.IsWrite()) {
     request.write_data = AsBytes(data);
+    if (saved.payload_length() != 0) {
+      payload = payloads->LoadPayload(saved.payload_offset(), saved.payload_length());
+      request.write_data = {payload.get(), saved.payload_length()};
+    }
     request.unmerged_data = AsBytes(unmerged_data);
     request.requester = &closed_requester;
   }
@@ -164,16 +174,17 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
 
 void RequestPool::SaveState(const std::set<const Request*>& requests_with_segment_writes,
                             pb::SavedPipeline& saved) const {
-  for (const Request& request : requests_.GetObjects()) {
-    if (!request.IsSavable()) continue;
-    SaveRequest(request, requests_with_segment_writes.contains(&request), *saved.add_requests());
+  for (const Request* request : requests_.ListUsedObjects()) {
+    if (!request->IsSavable()) continue;
+    SaveRequest(*request, requests_with_segment_writes.contains(request),
+                context_.GetPayloadStore(), *saved.add_requests());
   }
 }
 
 void RequestPool::RestoreState(pb::SavedPipeline& saved) {
   for (pb::SavedRequest& saved_request : *saved.mutable_requests()) {
     Request& request = requests_.Acquire();
-    RestoreRequest(saved_request, request);
+    RestoreRequest(saved_request, context_.GetPayloadStore(), request);
     restored_requests_[request.id] = &request;
     last_request_id_ = std::max(last_request_id_, request.id);
   }

@@ -25,6 +25,8 @@ constexpr Duration kMinRefusalDelay = 4s;
 constexpr uint32_t kMaxRefusalDelayDoublings = 3;
 // Other writes can take the space that the leader has granted for one.
 constexpr int kMaxGrantCount = 16;
+// For this long, a grant does not count while other writes of the disk wait for space too.
+constexpr Duration kGrantContentionTimeout = 10s;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 // A whiteout takes about 44 bytes of a device, because the log reserves space for checkpoints.
@@ -76,6 +78,10 @@ bool FitsWithOthers(const SpaceClaim& claim) {
 
 bool MayFitWithOthers(const SpaceClaim& claim) {
   return IsLowerBound(*claim.store) || FitsWithOthers(claim);
+}
+
+bool HasOtherReservations(const SpaceClaim& claim) {
+  return claim.store->report.other_reserved_bytes != 0;
 }
 
 // Returns whether other gateways could have used up the space since it was reported.
@@ -246,15 +252,29 @@ Task<> SpaceChecker::RunCheck(Request& request) {
 }
 
 Task<Status> SpaceChecker::ClaimSpace(Request& request) {
+  const Time contention_deadline = context_.GetLoop().GetTime() + kGrantContentionTimeout;
   for (int attempt = 1;; ++attempt) {
     SpaceClaims missing_claims;
     const Status status = co_await ClaimGrantedSpace(request, missing_claims);
     if (!missing_claims.empty() && attempt < kMaxGrantCount) {
       Segment* segment = nullptr;
       ForEachPart(request, [&](Part part) { segment = part.segment; });
-      const bool has_other_claims = std::ranges::any_of(
-          missing_claims, [](const SpaceClaim& claim) { return claim.store->claimed_bytes != 0; });
-      const bool has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
+      const bool is_contended = std::ranges::any_of(missing_claims, &SpaceClaim::is_reserved);
+      const bool has_other_claims =
+          !is_contended && std::ranges::any_of(missing_claims, [](const SpaceClaim& claim) {
+            return claim.store->claimed_bytes != 0;
+          });
+      bool has_space = false;
+      if (is_contended) {
+        SpaceClaims joint_claims = missing_claims;
+        for (SpaceClaim& claim : joint_claims)
+          claim.byte_count += claim.store->report.other_reserved_bytes;
+        has_space = co_await requester_.WaitForSpace(*segment, joint_claims);
+      }
+      // Those reservations may have been tentative, or their data may be stored already.
+      if (!has_space) has_space = co_await requester_.WaitForSpace(*segment, missing_claims);
+      if (has_space && requests_.size() > 1 && context_.GetLoop().GetTime() < contention_deadline)
+        --attempt;
       if (has_space) continue;
       // The leader counts the claims of writes in flight twice once their data is stored.
       if (has_other_claims) {
@@ -299,7 +319,12 @@ Task<Status> SpaceChecker::ClaimGrantedSpace(Request& request, SpaceClaims& miss
     } else if (is_fitting) {
       const bool is_reserved = co_await TryReserve(request, parts, claims);
       if (is_reserved) co_return absl::OkStatus();
-      if (is_overdue) break;
+      if (is_overdue) {
+        // The leader decides whether the write fits beside the reservations of other gateways.
+        if (std::ranges::any_of(claims, HasOtherReservations)) missing_claims = claims;
+        for (SpaceClaim& claim : missing_claims) claim.is_reserved = true;
+        break;
+      }
       // Racing gateways may all have failed, and must not try again at the same time.
       backoff = std::clamp(2 * backoff, kPollInterval, kMaxBackoff);
       co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));

@@ -36,6 +36,8 @@ void SecondServerWatch::SetReport(std::optional<pb::ServerReachability> report) 
                            .ping_time = node_.loop.GetTime()};
     Endpoint& endpoint = endpoints_.try_emplace(entry.address(), initial).first->second;
     endpoint.server = entry.server();
+    endpoint.device_failure_report_time =
+        entry.has_only_failed_devices() ? node_.loop.GetTime() : Time::min();
     // The failure of a relayed connection leaves the direct path untested.
     endpoint.is_failure_proven |=
         entry.has_just_failed() &&
@@ -84,6 +86,8 @@ void SecondServerWatch::RestoreState(const pb::SavedSecondServerWatch& saved) {
 bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
   const ServerLink& link = *endpoint.link;
   if (!endpoint.has_working_device) return false;
+  // A device can recover at any time. Once this report expires, a held write requests the next one.
+  if (endpoint.device_failure_report_time > node_.loop.GetTime() - kMaxWatchInterval) return false;
   // A reset does not confirm the verdict: an exited process also refuses the next connection.
   // A message refutes it, even before CheckDevices has its answer.
   const bool has_new_message =

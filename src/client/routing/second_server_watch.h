@@ -64,6 +64,8 @@ class SecondServerWatch {
     // Its last answer. The leader's knowledge would not end while no leader runs.
     bool has_working_device = true;
     bool is_checking_devices = false;
+    // When the last report arrived, if it had `has_only_failed_devices`; otherwise Time::min().
+    Time device_failure_report_time = Time::min();
   };
 
   bool HasEmptyReport() const {

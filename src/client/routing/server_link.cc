@@ -164,6 +164,7 @@ void ServerLink::HandleFailure(const Status& status) {
   const Time now = node_.loop.GetTime();
   reconnect_time_ = now;
   is_last_failure_a_reset_ = absl::IsAborted(status);
+  was_unreachable_ = absl::IsUnavailable(status) || absl::IsFailedPrecondition(status);
   if (failure_count_++ == 0) {
     failure_time_ = now;
     spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));

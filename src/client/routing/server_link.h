@@ -90,6 +90,8 @@ class ServerLink {
   bool IsFailing() const { return failure_count_ != 0; }
   // IsFailing, and that connection was reset or closed by its peer.
   bool WasReset() const { return IsFailing() && is_last_failure_a_reset_; }
+  // IsFailing, and not because the network or the host has rejected the connection.
+  bool WasRefusedByServer() const { return IsFailing() && !was_unreachable_; }
   // When the first of those consecutive failures occurred.
   Time GetFailureTime() const { return failure_time_; }
   std::span<StoreLatency> GetLatencies() { return latencies_; }
@@ -115,6 +117,7 @@ class ServerLink {
   Time relay_end_time_ = Time::min();
   bool is_relayed_ = false;
   bool is_last_failure_a_reset_ = false;
+  bool was_unreachable_ = false;
   bool has_pending_ping_ = false;
   uint64_t connection_number_ = 1;
   uint64_t outstanding_count_ = 0;

@@ -12,7 +12,8 @@ constexpr Duration kNewSuspicionAge = 1min;
 }  // namespace
 
 void SuspectReporter::Report(Suspicion suspicion) {
-  if (waiting_.size() == kMaxReportsPerMessage || !leader_.GetChannel()) return;
+  if (!leader_.GetChannel()) return leader_.ReportUnreachedLeader();
+  if (waiting_.size() == kMaxReportsPerMessage) return;
   const Time now = node_.loop.GetTime();
   const auto [entry, is_first] = repetitions_.try_emplace(suspicion);
   Repetition& last = entry->second;

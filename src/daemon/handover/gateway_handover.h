@@ -32,7 +32,7 @@ class GatewayHandover final : public ProcessHandover {
   void AddThread(GatewayThread thread) { threads_.push_back(thread); }
 
   bool IsSuccessor() const override { return predecessor_.has_value(); }
-  Status Start() override;
+  Status Start(const FileDescriptor& stop_signals) override;
   const FileDescriptor& GetListener() const override { return listener_; }
   bool ServeSuccessor(const FileDescriptor& stop_signals) override;
 

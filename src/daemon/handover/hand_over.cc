@@ -115,7 +115,7 @@ Status GatewayHandover::SendState(HandoverChannel& channel) {
   PETAL_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::Open(getpid()));
   std::vector files = {process.GetFile().Get(), instance_lock_.Get(), listener_.Get()};
   pb::HandoverMessage message;
-  for (const auto& [descriptors] : thread_files) {
+  for (const auto& [descriptors, owned_files] : thread_files) {
     message.mutable_state()->add_thread_file_counts(descriptors.size());
     files.insert(files.end(), descriptors.begin(), descriptors.end());
   }

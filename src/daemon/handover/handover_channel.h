@@ -33,6 +33,13 @@ class HandoverChannel {
 
   pid_t GetPeerProcessId() const { return peer_.pid; }
 
+  void SetInterruptDescriptor(int descriptor) { interrupt_descriptor_ = descriptor; }
+  // The peer's later messages fail. Its earlier ones can still be received, without an interrupt.
+  void StopReceiving() {
+    shutdown(socket_.Get(), SHUT_RD);
+    interrupt_descriptor_ = -1;
+  }
+
   // After an error, the peer does not receive the message.
   Status SendMessage(const pb::HandoverMessage& message, std::vector<int> files = {});
 

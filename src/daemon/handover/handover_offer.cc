@@ -27,7 +27,10 @@ Status CheckOffer(const pb::HandoverOffer& offer, const std::string& cluster_id,
   }
   if (!offer.refusal().empty()) return MakeRestartError(offer.refusal());
   std::map<std::string, std::string> settings = ListFixedSettings(cluster_id, config);
+  const bool uses_tcp = !config.nbd_address.empty() && !config.nbd_address.starts_with("unix:");
   for (const auto& [name, value] : offer.settings()) {
+    // Format 1 had another default for unix sockets. Its connections keep the offer's value.
+    if (name == "nbd_multi_conn" && offer.version() == 1 && !uses_tcp) continue;
     if (settings[name] != value) return MakeRestartError(name + " has changed");
   }
   return absl::OkStatus();
@@ -41,7 +44,9 @@ StatusOr<std::filesystem::path> ChooseHandoverPath(const GatewayConfig& config) 
 
 std::map<std::string, std::string> ListFixedSettings(const std::string& cluster_id,
                                                      const GatewayConfig& config) {
+  std::error_code error;
   return {{"cluster_id", cluster_id},
+          {"the network namespace", std::filesystem::read_symlink("/proc/self/ns/net", error)},
           {"name", config.name},
           {"state_directory", config.state_directory},
           {"nbd_address", config.nbd_address},

@@ -12,7 +12,7 @@ namespace petal {
 // Numbers the formats of daemon/handover.proto, gateway/saved_gateway.proto and
 // client/saved_client.proto. Raise it in each release that changes them, and keep reading the older
 // ones: a successor refuses only a higher version, whose state it would partly ignore.
-inline constexpr uint32_t kHandoverVersion = 1;
+inline constexpr uint32_t kHandoverVersion = 2;
 
 // Returns the path of the socket on which a gateway waits for its successor.
 StatusOr<std::filesystem::path> ChooseHandoverPath(const GatewayConfig& config);

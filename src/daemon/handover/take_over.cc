@@ -29,15 +29,28 @@ void GrowDescriptorTable(const FileDescriptor& file) {
   const FileDescriptor duplicate(fcntl(file.Get(), F_DUPFD_CLOEXEC, descriptor));
 }
 
+// Sets the fields that the format of `offer` lacks.
+void UpgradeState(const pb::HandoverOffer& offer, pb::SavedGateway& saved) {
+  if (offer.version() != 1) return;
+  for (pb::SavedNbdConnection& connection : *saved.mutable_nbd_connections()) {
+    if (!connection.has_transmission()) continue;
+    connection.mutable_transmission()->set_is_direct(offer.settings().at("nbd_multi_conn") ==
+                                                     "true");
+  }
+}
+
 }  // namespace
 
 GatewayHandover::~GatewayHandover() {
   if (listener_.IsOpen()) unlink(listener_path_.c_str());
 }
 
-Status GatewayHandover::Start() {
+Status GatewayHandover::Start(const FileDescriptor& stop_signals) {
   PETAL_ASSIGN_OR_RETURN(listener_path_, ChooseHandoverPath(config_));
-  if (predecessor_) return TakeOver(predecessor_->channel);
+  if (predecessor_) {
+    predecessor_->channel.SetInterruptDescriptor(stop_signals.Get());
+    return TakeOver(predecessor_->channel);
+  }
   PETAL_ASSIGN_OR_RETURN(listener_, OpenListeningSocket("unix:" + listener_path_.string()));
   return absl::OkStatus();
 }
@@ -60,8 +73,12 @@ Status GatewayHandover::TakeOver(HandoverChannel& channel) {
   PETAL_RETURN_IF_ERROR(channel.SendMessage(message));
 
   // With a timeout, both processes could give up.
-  PETAL_RETURN_IF_ERROR(
-      channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).status());
+  Status status = channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).status();
+  if (!status.ok()) {
+    // The other process exits if it has sent the message, and otherwise continues.
+    channel.StopReceiving();
+    if (!channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).ok()) return status;
+  }
   PETAL_RETURN_IF_ERROR(paused_threads_->RunJob([](int /*index*/, Gateway& gateway) {
     gateway.ResumeRestoredRequests();
     return absl::OkStatus();
@@ -108,6 +125,7 @@ Status GatewayHandover::RestoreThreads(const pb::HandoverMessage::State& state,
   return paused_threads_->RunJob([&](int index, Gateway& gateway) {
     ArenaMessage<pb::SavedGateway> saved;
     PETAL_RETURN_IF_ERROR(ReadMessageFile(thread_files.at(index).descriptors.back(), *saved));
+    UpgradeState(GetOffer(), *saved);
     return gateway.RestoreState(*saved, thread_files[index]);
   });
 }

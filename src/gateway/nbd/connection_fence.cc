@@ -15,15 +15,22 @@ constexpr Duration kMinRetryDelay = 100us;
 constexpr Duration kMaxRetryDelay = 10ms;
 // The longest time for which one probe of a silent client delays another connection.
 constexpr Duration kConfirmationTimeout = 1s;
+// A write waits for the reply to an overlapping query of up to this age, and is otherwise refused.
+constexpr Duration kQueryTimeout = 1s;
+// A connection that opens this soon after a write was refused may repeat that write.
+constexpr Duration kReconnectTimeout = 5s;
+// For how long such a connection delays the reads and queries that overlap the write.
+constexpr Duration kRepetitionTimeout = 500ms;
 
 }  // namespace
 
 ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies,
-                                 bool allows_multi_conn, Callback on_retry, Callback on_superseded)
+                                 bool is_direct, Callback on_retry, Callback on_superseded)
     : loop_(loop),
       group_(&group),
       replies_(replies),
-      allows_multi_conn_(allows_multi_conn),
+      is_direct_(is_direct),
+      start_time_(loop.GetTime()),
       on_retry_(std::move(on_retry)),
       on_superseded_(std::move(on_superseded)),
       retry_timer_(loop) {
@@ -31,8 +38,14 @@ ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& rep
 }
 
 void ConnectionFence::Close() {
-  if (group_ != nullptr) std::erase(std::exchange(group_, nullptr)->members_, this);
   retry_timer_.Cancel();
+  if (group_ == nullptr) return;
+  // Its queries get no reply.
+  for (ConnectionFence* other : group_->members_) {
+    std::erase_if(other->foreign_queries_,
+                  [this](const Access& query) { return query.connection == this; });
+  }
+  std::erase(std::exchange(group_, nullptr)->members_, this);
 }
 
 void ConnectionFence::BeginRequest(uint64_t offset, uint64_t length) {
@@ -40,20 +53,72 @@ void ConnectionFence::BeginRequest(uint64_t offset, uint64_t length) {
   retry_delay_ = kMinRetryDelay;
 }
 
-ConnectionFence::Result ConnectionFence::AdmitRequest(bool is_write) {
+ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const void* operation) {
+  request_.operation = operation;
+  const bool is_write = kind == RequestKind::kWrite;
   if (is_write && role_ == Role::kSuperseded) return Result::kClosed;
-  if (!IsBehindConfirmation()) {
+  const std::optional<Time> query_time = is_write ? FindForeignQueryTime(request_) : std::nullopt;
+  if ((is_write && foreign_ranges_.Overlaps(request_.begin, request_.end - request_.begin)) ||
+      (query_time && loop_.GetEventTime() > *query_time + kQueryTimeout)) {
+    group_->refused_write_ = request_;
+    group_->refusal_time_ = loop_.GetEventTime();
+    spdlog::warn(
+        "closing an NBD connection, because its write overlaps a request of another one; see "
+        "nbd_multi_conn");
+    return Result::kClosed;
+  }
+  if (!IsBehindConfirmation() && (is_write || !IsBehindRepeatedWrite())) {
     const Requester::State state = is_write ? ConfirmWrite() : Requester::State::kOpen;
     if (state == Requester::State::kClosed) return Result::kClosed;
-    if (state == Requester::State::kOpen) {
-      if (is_write && !allows_multi_conn_ && role_ == Role::kReader) BecomeOnlyWriter();
-      RecordAdmission();
+    if (query_time) {
+      // Later queries wait behind this write.
+      if (confirmation_ && confirmation_->start_time == Time())
+        confirmation_->start_time = loop_.GetEventTime();
+    } else if (state == Requester::State::kOpen) {
+      if (is_write && !is_direct_ && replies_.UsesTcp() && role_ == Role::kReader)
+        BecomeOnlyWriter();
+      RecordAdmission(kind);
       return Result::kAdmitted;
     }
   }
   retry_timer_.StartIfIdle(retry_delay_, [this] { on_retry_(); });
   retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
   return Result::kPending;
+}
+
+void ConnectionFence::FinishQuery(const void* operation, uint64_t described_length) {
+  if (group_ == nullptr) return;
+  for (ConnectionFence* other : group_->members_) {
+    const auto query = std::ranges::find(other->foreign_queries_, operation, &Access::operation);
+    if (query == other->foreign_queries_.end()) continue;
+    if (described_length != 0) other->foreign_ranges_.Add(query->begin, described_length);
+    other->foreign_queries_.erase(query);
+  }
+}
+
+bool ConnectionFence::MayFollowOtherConnections(uint64_t offset, uint64_t length) const {
+  return !foreign_ranges_.Overlaps(offset, length) &&
+         !FindForeignQueryTime({this, offset, offset + length});
+}
+
+std::optional<Time> ConnectionFence::FindForeignQueryTime(const Access& access) const {
+  for (const Access& query : foreign_queries_) {
+    if (query.Overlaps(access)) return query.admission_time;
+  }
+  return std::nullopt;
+}
+
+// Otherwise a client that reads the same bytes in a loop would have every repetition refused.
+bool ConnectionFence::IsBehindRepeatedWrite() const {
+  const Time now = loop_.GetEventTime();
+  if (!group_->refused_write_.Overlaps(request_) ||
+      now >= request_.arrival_time + kRepetitionTimeout)
+    return false;
+  return std::ranges::any_of(group_->members_, [&](const ConnectionFence* other) {
+    return other != this && !other->is_direct_ && other->start_time_ >= group_->refusal_time_ &&
+           other->start_time_ < group_->refusal_time_ + kReconnectTimeout &&
+           now < other->start_time_ + kRepetitionTimeout;
+  });
 }
 
 void ConnectionFence::BecomeOnlyWriter() {
@@ -112,15 +177,24 @@ Requester::State ConnectionFence::ConfirmWrite() {
   return replies_.CheckOpenSince(confirmation_->conflict_time);
 }
 
-void ConnectionFence::RecordAdmission() {
+void ConnectionFence::RecordAdmission(RequestKind kind) {
   confirmation_.reset();
+  if (kind == RequestKind::kWrite && group_->refused_write_.Overlaps(request_))
+    group_->refused_write_ = {};
   if (group_->members_.size() == 1) return;
+  request_.admission_time = loop_.GetEventTime();
   for (ConnectionFence* other : group_->members_) {
+    if (other != this && !other->is_direct_) {
+      if (kind == RequestKind::kQuery) {
+        other->foreign_queries_.push_back(request_);
+      } else {
+        other->foreign_ranges_.Add(request_.begin, request_.end - request_.begin);
+      }
+    }
     if (!other->confirmation_ || !other->request_.Overlaps(request_)) continue;
     Time& conflict_time = other->confirmation_->conflict_time;
     conflict_time = std::max(conflict_time, request_.arrival_time);
   }
-  request_.admission_time = loop_.GetEventTime();
   group_->log_.push_back(request_);
   if (group_->log_.size() <= kMaxLogSize) return;
   group_->truncation_time_ = std::max(group_->truncation_time_, group_->log_.front().arrival_time);

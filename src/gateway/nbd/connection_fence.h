@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/nbd/accessed_ranges.h"
 #include "gateway/nbd/reply_stream.h"
 
 namespace petal {
@@ -16,9 +17,12 @@ class SavedConnectionFence;
 // connections. A write that overlaps another connection's submitted request is admitted only if its
 // own connection was open after that request had arrived.
 //
-// A proxy hides a close. So without `allows_multi_conn`, a connection's first write also supersedes
-// all older connections, none of which writes again.
-class ConnectionFence {
+// A proxy hides a close, so a client that is not *direct* is known to have been open only at its
+// negotiation. It is closed at a write that overlaps any later request of another connection, or
+// that would follow another gateway's ownership. Over TCP, its first write also supersedes all
+// older connections, none of which writes again. Of an answered block status query, only the bytes
+// that its reply describes count.
+class ConnectionFence final : public Requester {
   struct Access {
     bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
 
@@ -27,10 +31,13 @@ class ConnectionFence {
     uint64_t end = 0;
     Time arrival_time;
     Time admission_time;
+    // Identifies a query.
+    const void* operation = nullptr;
   };
 
  public:
   enum class Result { kAdmitted, kPending, kClosed };
+  enum class RequestKind { kRead, kWrite, kQuery };
 
   // What the connections of one disk share.
   class Group {
@@ -42,10 +49,13 @@ class ConnectionFence {
     std::deque<Access> log_;
     // The latest arrival of a request that has left the log. It counts as overlapping every write.
     Time truncation_time_;
+    // The latest write that was refused for an overlap, until an overlapping one is admitted.
+    Access refused_write_;
+    Time refusal_time_;
   };
 
   // `on_retry` must call AdmitRequest again, and `on_superseded` must close the connection.
-  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool allows_multi_conn,
+  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool is_direct,
                   Callback on_retry, Callback on_superseded);
   ~ConnectionFence() { Close(); }
 
@@ -55,7 +65,14 @@ class ConnectionFence {
   // Call it when a request's header arrives.
   void BeginRequest(uint64_t offset, uint64_t length);
   // Call it directly before that request's first operation is submitted, until it is not kPending.
-  Result AdmitRequest(bool is_write);
+  Result AdmitRequest(RequestKind kind, const void* operation);
+  // Call it when the `operation` of a query ends. Its reply describes `described_length` bytes.
+  void FinishQuery(const void* operation, uint64_t described_length);
+
+  State CheckOpenSince(Time time) override { return replies_.CheckOpenSince(time); }
+  bool MayFollowOtherGateway(Time time) const override { return is_direct_ || time <= start_time_; }
+  bool MayFollowOtherConnections(uint64_t offset, uint64_t length) const override;
+  void HandleSuspendedWrite() override { replies_.HandleSuspendedWrite(); }
 
   // `on_superseded` may be about to run.
   bool MayBeClosing() const { return role_ == Role::kSuperseded && retry_timer_.IsPending(); }
@@ -77,14 +94,23 @@ class ConnectionFence {
 
   void BecomeOnlyWriter();
   bool IsBehindConfirmation() const;
+  bool IsBehindRepeatedWrite() const;
+  // Returns when the oldest of `foreign_queries_` that overlaps `access` was admitted.
+  std::optional<Time> FindForeignQueryTime(const Access& access) const;
   Time FindConflictTime();
   Requester::State ConfirmWrite();
-  void RecordAdmission();
+  void RecordAdmission(RequestKind kind);
 
   EventLoop& loop_;
   Group* group_;  // Null once closed.
   ReplyStream& replies_;
-  const bool allows_multi_conn_;
+  const bool is_direct_;
+  // When the negotiation ended. The client has sent no request before.
+  Time start_time_;
+  // What the other connections have requested since `start_time_`. Empty if `is_direct_`.
+  AccessedRanges foreign_ranges_;
+  // Their unanswered queries since then, oldest first, which are not yet in `foreign_ranges_`.
+  std::vector<Access> foreign_queries_;
   Callback on_retry_;
   Callback on_superseded_;
   Role role_ = Role::kReader;

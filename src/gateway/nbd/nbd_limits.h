@@ -13,8 +13,10 @@ struct NbdLimits {
   size_t max_connections_per_disk = 16;
   // A disk with this many closed connections whose requests still wait accepts no new one.
   size_t max_closed_connections_per_disk = 128;
-  // Whether several connections may write to one disk; see ConnectionFence.
+  // Whether every client counts as direct; see ConnectionFence.
   bool allows_multi_conn = true;
+  // For how long the negotiation of a client that is not direct waits for the disk's ownership.
+  Duration ownership_timeout = 15s;
 
   Duration negotiation_timeout = 30s;
   size_t max_option_bytes = 16 * kKiB;

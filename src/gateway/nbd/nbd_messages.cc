@@ -106,8 +106,9 @@ void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uin
   stream.Write(GetStructBytes(BigEndian(offset)));
 }
 
-void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, uint32_t context_id,
-                           std::span<const DiskExtent> extents, bool is_final) {
+uint32_t WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request,
+                               uint32_t context_id, std::span<const DiskExtent> extents,
+                               bool is_final) {
   const size_t max_count = request.HasFlag(kCommandFlagRequestOne) ? 1 : kMaxBlockDescriptorCount;
   std::vector<BlockDescriptor> descriptors;
   uint32_t remaining = request.length;
@@ -128,6 +129,7 @@ void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, ui
                    sizeof(context_id) + descriptors.size() * sizeof(BlockDescriptor), is_final);
   stream.Write(GetStructBytes(BigEndian(context_id)));
   for (const BlockDescriptor& descriptor : descriptors) stream.Write(GetStructBytes(descriptor));
+  return request.length - remaining;
 }
 
 }  // namespace petal::nbd

@@ -26,7 +26,9 @@ void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uin
                           uint32_t length, bool is_final);
 
 // Writes one context's part of the reply to a block status request. `extents` must not be empty.
-void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, uint32_t context_id,
-                           std::span<const DiskExtent> extents, bool is_final);
+// Returns the number of bytes that it describes.
+uint32_t WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request,
+                               uint32_t context_id, std::span<const DiskExtent> extents,
+                               bool is_final);
 
 }  // namespace petal::nbd

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "gateway/connected_client.h"
+
 namespace petal {
 namespace {
 
@@ -60,6 +62,8 @@ NbdNegotiation::NbdNegotiation(Stream& stream, DiskDirectory& directory, const N
       directory_(directory),
       limits_(limits),
       requires_tls_(requires_tls),
+      is_direct_(limits.allows_multi_conn ||
+                 (stream.GetSocket() != nullptr && IsDirectNbdClient(*stream.GetSocket()))),
       admit_(std::move(admit)) {}
 
 void NbdNegotiation::WriteGreeting() { stream_->Write(GetStructBytes(nbd::Greeting())); }
@@ -84,12 +88,13 @@ void NbdNegotiation::ContinueOverTls(Stream& stream) {
 
 nbd::Features NbdNegotiation::GetFeatures() const {
   const Contexts contexts = contexts_.disk_name == requested_disk_name_ ? contexts_ : Contexts();
-  return {has_structured_replies_, contexts.has_allocation, disk_->GetSize(),
-          contexts.bitmap_layer};
+  return {has_structured_replies_, contexts.has_allocation, disk_->GetSize(), contexts.bitmap_layer,
+          is_direct_};
 }
 
 size_t NbdNegotiation::Consume(ByteSpan data) {
-  if (state_ == State::kChangingThread) state_ = State::kAwaitingOption;
+  if (state_ == State::kChangingThread || state_ == State::kAwaitingOwnership)
+    state_ = State::kAwaitingOption;
   size_t total = state_ == State::kAwaitingClientFlags ? ConsumeClientFlags(data) : 0;
   while (state_ == State::kAwaitingOption) {
     const size_t length = ConsumeOption(data.subspan(total));
@@ -129,6 +134,10 @@ size_t NbdNegotiation::ConsumeOption(ByteSpan data) {
       state_ = State::kChangingThread;
       return 0;
     }
+    if (NeedsOwnership()) {
+      state_ = State::kAwaitingOwnership;
+      return 0;
+    }
     HandleOption(payload);
     return sizeof(header) + header.length;
   }
@@ -145,6 +154,14 @@ bool NbdNegotiation::NamesDiskOfOtherThread(ByteSpan payload) {
     return false;
   }
   return directory_.IsOnOtherThread(requested_disk_name_);
+}
+
+bool NbdNegotiation::NeedsOwnership() {
+  if (!awaits_ownership_ || (requires_tls_ && !has_tls_) ||
+      (option_ != Option::kGo && option_ != Option::kExportName))
+    return false;
+  const std::shared_ptr<Disk> disk = directory_.FindDisk(requested_disk_name_);
+  return disk != nullptr && !disk->RequestExclusiveAccess();
 }
 
 void NbdNegotiation::HandleOption(ByteSpan payload) {

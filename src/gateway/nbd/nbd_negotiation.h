@@ -26,6 +26,9 @@ class NbdNegotiation {
     kStartingTls,
     // The next option names a disk of another thread. A later Consume examines it again.
     kChangingThread,
+    // The next option selects a disk that another gateway may serve. A later Consume examines it
+    // again.
+    kAwaitingOwnership,
     kSucceeded,
     // The connection is to be closed once its output is sent.
     kEnded,
@@ -66,6 +69,9 @@ class NbdNegotiation {
   // Returns how many bytes it consumed. Consumes none after the negotiation's last option.
   size_t Consume(ByteSpan data);
 
+  // Later options do not wait in kAwaitingOwnership.
+  void StopAwaitingOwnership() { awaits_ownership_ = false; }
+
   State GetState() const { return state_; }
 
   // Valid in the state kChangingThread. `input` is what Consume left.
@@ -83,6 +89,7 @@ class NbdNegotiation {
   size_t ConsumeClientFlags(ByteSpan data);
   size_t ConsumeOption(ByteSpan data);
   bool NamesDiskOfOtherThread(ByteSpan payload);
+  bool NeedsOwnership();
   void HandleOption(ByteSpan payload);
   void HandleExportName(std::string_view name);
   void HandleStartTls(ByteSpan payload);
@@ -102,6 +109,10 @@ class NbdNegotiation {
   const NbdLimits& limits_;
   const bool requires_tls_;
   bool has_tls_ = false;
+  const bool is_direct_;
+  // A write of a client that is not direct can follow no other gateway's ownership. So that must
+  // end before the negotiation does.
+  bool awaits_ownership_ = !is_direct_;
   AdmitCallback admit_;
   State state_ = State::kAwaitingClientFlags;
   uint32_t client_flags_ = 0;

@@ -188,6 +188,10 @@ struct Features {
   uint64_t export_size = 0;
   // The snapshot of the dirty bitmap; 0 if none is selected.
   uint32_t bitmap_layer = 0;
+  // No proxy can hide that the client has closed; see ConnectionFence.
+  bool is_direct = true;
+  // The client reconnects, and sends its unanswered requests again.
+  bool repeats_requests = false;
 };
 
 }  // namespace petal::nbd

@@ -1,5 +1,6 @@
 #include "gateway/nbd/nbd_server.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +11,11 @@
 #include "gateway/nbd/saved_stream.h"
 
 namespace petal {
+namespace {
+
+constexpr Duration kOwnershipPollInterval = 2ms;
+
+}  // namespace
 
 // Passes the events of a stream to its current phase. Once closed and idle it removes itself, from
 // the event loop.
@@ -69,7 +75,7 @@ class NbdServer::Connection final : public StreamHandler {
     const pb::SavedNbdTransmission& state = saved.transmission();
     StartTransmission(own_directory_->FindDisk(saved.disk_name()),
                       {state.has_structured_replies(), state.has_allocation_context(),
-                       state.export_size(), state.bitmap_layer()});
+                       state.export_size(), state.bitmap_layer(), state.is_direct()});
     transmission_->RestoreState(state);
   }
 
@@ -94,9 +100,17 @@ class NbdServer::Connection final : public StreamHandler {
     return server_.tls_policy_ ? server_.tls_policy_->check_client(client) : absl::OkStatus();
   }
 
-  void Close() {
+  // `has_stream_failed`: the stream has ended for a cause other than its peer, such as a timeout.
+  void Close(bool has_stream_failed = false) {
     if (transmission_) transmission_->Abandon();
+    const bool has_client_closed =
+        stream_ && transmission_ &&
+        (transmission_->IsDisconnecting() || (!has_stream_failed && stream_->IsPeerClosed()));
+    FileDescriptor socket = DuplicateSocketIfInputMayFollow();
     stream_.reset();
+    if (socket.IsOpen()) server_.lingering_sockets_.AddSocket(std::move(socket));
+    poll_timer_.Cancel();
+    if (has_client_closed) ReportClient(/*is_connected=*/false);
     if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
   }
 
@@ -132,8 +146,12 @@ class NbdServer::Connection final : public StreamHandler {
         server_.on_handover_(*stream_, negotiation_->CreateHandover(data.subspan(length)));
         Close();
         break;
+      case NbdNegotiation::State::kAwaitingOwnership:
+        PollOwnership();
+        break;
       case NbdNegotiation::State::kSucceeded:
         StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
+        ReportClient(/*is_connected=*/true);
         return length + transmission_->Consume(data.subspan(length));
       case NbdNegotiation::State::kEnded:
         stream_->SetReadingPaused(true);
@@ -159,7 +177,7 @@ class NbdServer::Connection final : public StreamHandler {
   void OnClosed(const Status& status) override {
     if (absl::IsUnauthenticated(status))
       spdlog::warn("refusing an NBD client: {}", GetMessage(status));
-    Close();
+    Close(/*has_stream_failed=*/!absl::IsAborted(status));
   }
 
  private:
@@ -169,10 +187,34 @@ class NbdServer::Connection final : public StreamHandler {
     negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
     timer_.Start(limits.negotiation_timeout, [this] { Close(); });
+    ownership_deadline_ = server_.loop_.GetTime() + limits.ownership_timeout;
+  }
+
+  void ReportClient(bool is_connected) const {
+    if (server_.on_client_) server_.on_client_(export_->first, client_, is_connected);
+  }
+
+  // After NBD_CMD_DISC, a client with TLS still sends close_notify.
+  FileDescriptor DuplicateSocketIfInputMayFollow() const {
+    if (!stream_ || !transmission_ || !transmission_->IsDisconnecting() || GetSocket() == nullptr ||
+        (stream_->GetPeerIdentity() == nullptr && stream_->GetPeerHost().empty()))
+      return FileDescriptor();
+    return FileDescriptor(fcntl(GetSocket()->Get(), F_DUPFD_CLOEXEC, 0));
+  }
+
+  // Offers the unconsumed option to the negotiation again.
+  void PollOwnership() {
+    if (server_.loop_.GetTime() >= ownership_deadline_) negotiation_->StopAwaitingOwnership();
+    stream_->SetReadingPaused(true);
+    poll_timer_.Start(kOwnershipPollInterval, [this] { stream_->SetReadingPaused(false); });
   }
 
   void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
     timer_.Cancel();
+    poll_timer_.Cancel();
+    if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
+    const std::optional<ProcessInfo> process = InspectProcess(client_.pid());
+    features.repeats_requests = process && process->IsQemu();
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -198,6 +240,9 @@ class NbdServer::Connection final : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   // The negotiation timeout, or the removal.
   Timer timer_;
+  Timer poll_timer_{server_.loop_};
+  Time ownership_deadline_;
+  pb::ConnectedClient client_;
   std::optional<NbdNegotiation> negotiation_;
   std::optional<NbdTransmission> transmission_;
   // Valid with `transmission_`.
@@ -263,7 +308,8 @@ std::vector<const FileDescriptor*> NbdServer::ListSockets(const std::string& dis
 }
 
 bool NbdServer::HasTransientConnections() const {
-  return std::ranges::any_of(connections_, &Connection::IsTransient);
+  return !lingering_sockets_.IsEmpty() ||
+         std::ranges::any_of(connections_, &Connection::IsTransient);
 }
 
 void NbdServer::SaveConnections(SavedFiles& files, pb::SavedGateway& saved) {

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "client/disk.h"
+#include "gateway/connected_client.h"
+#include "gateway/nbd/lingering_sockets.h"
 #include "gateway/nbd/nbd_negotiation.h"
 #include "gateway/nbd/nbd_resources.h"
 #include "gateway/saved_files.h"
@@ -50,6 +52,9 @@ class NbdServer {
   // `wrap_stream` replaces the stream of each connection that enters the transmission phase.
   using StreamWrapper = std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)>;
   void SetStreamWrapper(StreamWrapper wrap_stream) { wrap_stream_ = std::move(wrap_stream); }
+
+  // It does not run for the start of a restored connection.
+  void SetClientCallback(ClientCallback on_client) { on_client_ = std::move(on_client); }
 
   // Until this is called, connections wait for their greeting without a timeout.
   void Start(DiskDirectory& directory);
@@ -98,11 +103,13 @@ class NbdServer {
   std::optional<NbdTlsPolicy> tls_policy_;
   HandoverCallback on_handover_;
   StreamWrapper wrap_stream_;
+  ClientCallback on_client_;
   // Declared before `resources_`, whose large write tickets point into it.
   std::map<std::string, Export> exports_;
   NbdResources resources_;
   // Oldest first.
   std::list<Connection> connections_;
+  LingeringSockets lingering_sockets_{loop_};
   bool is_at_negotiation_limit_ = false;
 };
 

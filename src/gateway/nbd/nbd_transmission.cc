@@ -34,8 +34,8 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
                                                [this] { ReleaseExecutionShare(); });
                }),
       fence_(
-          resources.loop, disk_usage.fences, replies_, resources.limits.allows_multi_conn,
-          [this] { Resume(); }, [this] { on_finished_(); }),
+          resources.loop, disk_usage.fences, replies_, features.is_direct, [this] { Resume(); },
+          [this] { on_finished_(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
           [this] { on_finished_(); }) {}
@@ -160,7 +160,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   request.unassigned_length -= part.size();
   if (request.unassigned_length != 0) return Step::kNeedsInput;
   if (operation != nullptr) {
-    if (const Step step = PassFence(/*is_write=*/true); step != Step::kProgress) return step;
+    if (const Step step = PassFence(); step != Step::kProgress) return step;
     if (operation->ticket) operation->ticket->MarkSubmitted();
     receiving_operation_ = nullptr;
     SubmitOperation(*operation);
@@ -188,9 +188,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
     if (receiving_operation_ == nullptr) return Step::kBlocked;
   }
   if (is_first) {
-    const Step step =
-        PassFence(header.command == Command::kTrim || header.command == Command::kWriteZeroes);
-    if (step != Step::kProgress) return step;
+    if (const Step step = PassFence(); step != Step::kProgress) return step;
   }
   NbdOperation* operation = std::exchange(receiving_operation_, nullptr);
   request.unassigned_length -= length;
@@ -211,18 +209,22 @@ void NbdTransmission::SubmitOperation(NbdOperation& operation) {
   } else if (header.command == Command::kRead) {
     disk_->Read(operation.offset, operation.GetData(), BindCompletion(operation));
   } else if (header.command == Command::kWrite) {
-    disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &replies_);
+    disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &fence_);
   } else if (header.HasFlag(nbd::kCommandFlagNoHole)) {
     disk_->WriteAllocatedZeroes(operation.offset, operation.length, BindCompletion(operation),
-                                &replies_);
+                                &fence_);
   } else {
-    disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &replies_);
+    disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &fence_);
   }
   operation.disk_request = disk_->GetLastRequestId();
 }
 
-NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
-  const ConnectionFence::Result result = fence_.AdmitRequest(is_write);
+NbdTransmission::Step NbdTransmission::PassFence() {
+  const Command command = current_request_->header.command;
+  auto kind = ConnectionFence::RequestKind::kWrite;
+  if (command == Command::kRead) kind = ConnectionFence::RequestKind::kRead;
+  if (command == Command::kBlockStatus) kind = ConnectionFence::RequestKind::kQuery;
+  const ConnectionFence::Result result = fence_.AdmitRequest(kind, receiving_operation_);
   if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
   return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }
@@ -284,10 +286,10 @@ void NbdTransmission::EndExecution(NbdOperation& operation) {
 }
 
 void NbdTransmission::ReleaseExecutionShare() {
-  for (NbdOperation& operation : resources_.operations.GetObjects()) {
-    if (operation.executor != this) continue;
-    EndExecution(operation);
-    if (operation.ticket) operation.ticket->MarkWaitingForClient();
+  for (NbdOperation* operation : resources_.operations.ListUsedObjects()) {
+    if (operation->executor != this) continue;
+    EndExecution(*operation);
+    if (operation->ticket) operation->ticket->MarkWaitingForClient();
   }
   ResumeWaiters();
 }
@@ -302,8 +304,10 @@ Disk::ExtentsCallback NbdTransmission::BindBlockStatus(NbdOperation& operation) 
   return [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
     if (extents.ok() && stream_ != nullptr) {
       if (features_.bitmap_layer != 0) return QueryChanges(operation, *extents);
-      nbd::WriteBlockStatusChunk(replies_, operation.request->header, nbd::kAllocationContextId,
-                                 *extents, /*is_final=*/true);
+      const uint32_t described_length =
+          nbd::WriteBlockStatusChunk(replies_, operation.request->header, nbd::kAllocationContextId,
+                                     *extents, /*is_final=*/true);
+      fence_.FinishQuery(&operation, described_length);
       operation.request->is_replied = true;
     }
     OnOperationDone(operation, extents.status());
@@ -332,8 +336,24 @@ void NbdTransmission::QueryChanges(NbdOperation& operation, std::vector<DiskExte
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
   operation.disk_request = 0;
+  // A query that has failed, or that has a dirty bitmap, counts with its whole range.
+  if (operation.request->header.command == Command::kBlockStatus)
+    fence_.FinishQuery(&operation, operation.length);
   // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
-  if (absl::IsCancelled(status) && stream_ != nullptr) on_finished_();
+  if (absl::IsCancelled(status) && stream_ != nullptr) {
+    if (!features_.is_direct) {
+      spdlog::warn(
+          "closing an NBD connection to disk {}, because its write would follow a request of "
+          "another client; see nbd_multi_conn",
+          disk_->GetName());
+    }
+    on_finished_();
+  }
+  if (features_.repeats_requests && stream_ != nullptr && !status.ok() &&
+      status == MakeTakeoverError()) {
+    spdlog::warn("closing an NBD connection to disk {}: {}", disk_->GetName(), GetMessage(status));
+    on_finished_();
+  }
   EndExecution(operation);
   ResumeWaiters();
   NbdRequest& request = *operation.request;

@@ -42,6 +42,8 @@ class NbdTransmission {
 
   bool IsIdle() const { return usage_.GetOperationCount() == 0; }
 
+  // The client has sent NBD_CMD_DISC.
+  bool IsDisconnecting() const { return is_disconnecting_; }
   bool MayBeClosing() const { return fence_.MayBeClosing(); }
 
   // See Gateway::SaveState. Defined in saved_connection.cc. Saving inserts a partly received write
@@ -59,7 +61,7 @@ class NbdTransmission {
   Step ReceivePayload(ByteSpan& input);
   Step SubmitNextOperation();
   // Returns kProgress once the current request may be submitted.
-  Step PassFence(bool is_write);
+  Step PassFence();
 
   // Returns null if a limit is reached.
   NbdOperation* CreateOperation(uint32_t length);

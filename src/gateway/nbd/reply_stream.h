@@ -33,6 +33,7 @@ class ReplyStream final : public Requester {
   bool HasStartedReply() const { return probe_count_ != 0; }
   // False if further probes would leave none for the changes of owner before the next reply.
   bool HasSpareProbe() const { return probe_count_ + kReservedProbeCount < common_prefix_.size(); }
+  bool UsesTcp() const { return uses_tcp_; }
   // Including those that are still queued.
   uint64_t GetWrittenBytes() const { return output_bytes_; }
 

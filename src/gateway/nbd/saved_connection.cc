@@ -55,12 +55,25 @@ void ConnectionFence::SaveState(pb::SavedConnectionFence& saved) const {
     if (access.connection != this) conflict_time = std::max(conflict_time, access.arrival_time);
   }
   saved.set_conflict_time(SaveTime(conflict_time));
+  saved.set_start_time(SaveTime(start_time_));
+  for (const BlockRange bytes : foreign_ranges_.ListRanges()) {
+    saved.add_foreign_range_bounds(bytes.begin);
+    saved.add_foreign_range_bounds(bytes.end);
+  }
+  for (const Access& query : foreign_queries_) {
+    saved.add_foreign_range_bounds(query.begin);
+    saved.add_foreign_range_bounds(query.end);
+  }
 }
 
 void ConnectionFence::RestoreState(const pb::SavedConnectionFence& saved) {
   if (saved.role() == pb::SavedConnectionFence::WRITER) role_ = Role::kWriter;
   if (saved.role() == pb::SavedConnectionFence::SUPERSEDED) role_ = Role::kSuperseded;
   group_->truncation_time_ = std::max(group_->truncation_time_, RestoreTime(saved.conflict_time()));
+  if (saved.has_start_time()) start_time_ = RestoreTime(saved.start_time());
+  const auto& bounds = saved.foreign_range_bounds();
+  for (int index = 0; index + 1 < bounds.size(); index += 2)
+    foreign_ranges_.Add(bounds[index], bounds[index + 1] - bounds[index]);
 }
 
 void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& input) {
@@ -68,6 +81,7 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
   saved.set_has_allocation_context(features_.has_allocation_context);
   saved.set_export_size(features_.export_size);
   saved.set_bitmap_layer(features_.bitmap_layer);
+  saved.set_is_direct(features_.is_direct);
   replies_.SaveState(*saved.mutable_replies());
   fence_.SaveState(*saved.mutable_fence());
   saved.set_is_disconnecting(is_disconnecting_);
@@ -96,7 +110,8 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
     save_request(*current_request_);
   }
   if (IsIdle()) return;
-  for (const NbdOperation& operation : resources_.operations.GetObjects()) {
+  for (const NbdOperation* used : resources_.operations.ListUsedObjects()) {
+    const NbdOperation& operation = *used;
     if (operation.owner != this || &operation == receiving_operation_) continue;
     pb::SavedNbdRequest::Operation& entry = *save_request(*operation.request)->add_operations();
     entry.set_offset(operation.offset);
@@ -147,7 +162,7 @@ void NbdTransmission::RestoreOperation(NbdRequest& request, uint64_t offset, uin
   if (request.header.command == nbd::Command::kBlockStatus) {
     return disk_->AdoptExtentsRequest(disk_request, BindBlockStatus(operation));
   }
-  disk_->AdoptRequest(disk_request, read_buffer, BindCompletion(operation), &replies_);
+  disk_->AdoptRequest(disk_request, read_buffer, BindCompletion(operation), &fence_);
 }
 
 void NbdTransmission::ResumeRestoredRequests() {

@@ -205,8 +205,8 @@ void BlockDevice::ScheduleRetry() {
 void BlockDevice::Release(Operation& operation) {
   buffer_bytes_ -= operation.charged_bytes;
   operation.buffer.reset();
-  operations_.Release(operation);
   Queue* queue = std::exchange(operation.queue, nullptr);
+  operations_.Release(operation);
   if (disk_ == nullptr) return;
   --queue->operation_count;
   MarkChanged(*queue);

@@ -93,8 +93,10 @@ Requester::State Connection::CheckOpenSince(Time /*time*/) {
 
 void Connection::CloseOnError(const Status& status) {
   if (status.ok()) return;
-  if (!absl::IsAborted(status)) on_error_(status);
+  // `status` may belong to the socket.
+  const Status error = status;  // NOLINT(performance-unnecessary-copy-initialization)
   Close();
+  on_error_(error);
 }
 
 Status Connection::HandleMessage(Message& message) {

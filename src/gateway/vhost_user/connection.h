@@ -22,7 +22,8 @@ namespace petal::vhost_user {
 // It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
 class Connection final : private BlockDevice::Delegate, private Requester {
  public:
-  // Runs before the back end closes the connection because of an error.
+  // Runs after the back end has closed the connection because of an error, which is Aborted if the
+  // front end has closed it.
   using ErrorCallback = std::function<void(const Status&)>;
 
   Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,

@@ -66,7 +66,8 @@ void BlockDevice::SaveQueue(uint32_t queue_index, pb::SavedBlockQueue& saved) co
   const Queue& queue = queues_.at(queue_index);
   if (queue.ring != nullptr) queue.ring->SaveState(*saved.mutable_ring());
   saved.set_is_stopping(queue.is_stopping);
-  for (const Operation& operation : operations_.GetObjects()) {
+  for (const Operation* used : operations_.ListUsedObjects()) {
+    const Operation& operation = *used;
     if (operation.queue != &queue) continue;
     SavedOperation& entry = *saved.add_operations();
     entry.set_head(operation.chain.head);

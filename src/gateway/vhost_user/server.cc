@@ -23,12 +23,16 @@ void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& d
   if (const Status status = CheckConnectionLimits(name); !status.ok()) {
     return RecordRefusal(name, status);
   }
-  CreateConnection(std::move(socket), disk);
+  const Connection& connection = CreateConnection(std::move(socket), disk);
+  if (on_client_) on_client_(name, DescribeClient(connection.GetSocket()), /*is_connected=*/true);
 }
 
 Connection& Server::CreateConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
   const std::string& name = disk->GetName();
-  const auto on_error = [this, name](const Status& status) { RecordRefusal(name, status); };
+  const auto on_error = [this, name, client = DescribeClient(socket)](const Status& status) {
+    if (!absl::IsAborted(status)) return RecordRefusal(name, status);
+    if (on_client_) on_client_(name, client, /*is_connected=*/false);
+  };
   auto connection =
       std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_, on_error);
   return *connections_.emplace(name, std::move(connection))->second;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/disk.h"
+#include "gateway/connected_client.h"
 #include "gateway/vhost_user/connection.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/uring/file_descriptor.h"
@@ -29,6 +30,9 @@ class Server {
 
   explicit Server(UringLoop& loop);
   ~Server();
+
+  // It does not run for the start of a restored connection.
+  void SetClientCallback(ClientCallback on_client) { on_client_ = std::move(on_client); }
 
   // Closes `socket` if the disk has too many connections.
   void AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk);
@@ -66,6 +70,7 @@ class Server {
   void RemoveFinishedConnections();
 
   UringLoop& loop_;
+  ClientCallback on_client_;
   BufferPool buffers_{32 * kMiB};
   // Both are keyed by the disk's name.
   std::multimap<std::string, std::unique_ptr<Connection>> connections_;

@@ -20,6 +20,15 @@ void StopFlatten(pb::DiskRecord& record) {
   record.mutable_flatten()->set_is_running(false);
 }
 
+// Of all snapshots of `disk`.
+std::set<DiskId> ListClones(const GlobalState& state, const DiskState& disk) {
+  std::set<DiskId> clones;
+  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+    clones.merge(std::set(state.GetClones(disk.record.id(), snapshot.layer())));
+  }
+  return clones;
+}
+
 std::string JoinCloneNames(const GlobalState& state, const std::set<DiskId>& clones) {
   std::vector<std::string> names;
   for (const DiskId id : clones) {
@@ -91,10 +100,7 @@ Status CheckNoClones(const GlobalState& state, const DiskState& disk,
 }
 
 Status CheckRecoveryAffectsNoClone(const GlobalState& state, const DiskState& disk) {
-  std::set<DiskId> clones;
-  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
-    clones.merge(std::set(state.GetClones(disk.record.id(), snapshot.layer())));
-  }
+  const std::set<DiskId> clones = ListClones(state, disk);
   if (clones.empty()) return absl::OkStatus();
   return MakeInUseError(
       fmt::format("the loss would also change the clones of disk \"{}\" and their descendants, "
@@ -114,6 +120,18 @@ Status CheckDescendantsDetached(const GlobalState& state, const DiskState& disk)
     }
   }
   return absl::OkStatus();
+}
+
+void RestartFlattensOfDescendants(GlobalState& state, DiskId disk) {
+  if (state.feature_level < kFeatureLevelV07) return;
+  for (const DiskId clone : ListClones(state, state.disks.at(disk))) {
+    pb::DiskRecord record = state.disks.at(clone).record;
+    if (record.flatten().next_block() != 0) {
+      record.mutable_flatten()->clear_next_block();
+      state.PutDisk(record);
+    }
+    RestartFlattensOfDescendants(state, clone);
+  }
 }
 
 bool HasFlattenOwner(const pb::DiskRecord& record) {

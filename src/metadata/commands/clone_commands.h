@@ -26,6 +26,8 @@ Status CheckNoClones(const GlobalState& state, const DiskState& disk,
 Status CheckRecoveryAffectsNoClone(const GlobalState& state, const DiskState& disk);
 // Fails if `disk`, a descendant of it or one of their snapshots is attached.
 Status CheckDescendantsDetached(const GlobalState& state, const DiskState& disk);
+// After a recovery, `disk` may have data in the holes that those flattens have passed.
+void RestartFlattensOfDescendants(GlobalState& state, DiskId disk);
 
 // Returns whether the owner has the disk only to flatten it.
 bool HasFlattenOwner(const pb::DiskRecord& record);

@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
+#include "metadata/commands/changed_disks.h"
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/commands/credential_commands.h"
@@ -16,6 +18,7 @@
 #include "metadata/commands/restore_commands.h"
 #include "metadata/commands/snapshot_group_commands.h"
 #include "protocol/conversions.h"
+#include "protocol/required_feature.h"
 
 namespace petal {
 namespace {
@@ -83,7 +86,12 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
   }
   SegmentConfig config = Decode(change.config());
   if (OmitsAcknowledgedWrites(*segment, config)) return false;
-  if (config.generation != disk.record.generation() || !config.HasOtherCurrentReplica(0))
+  // See PlanTailMember. The view of such a config names no owner, and admits no write.
+  const bool precedes_takeover = state.feature_level >= kFeatureLevelV07 &&
+                                 segment->proposal != 0 &&
+                                 config.generation == segment->config.generation;
+  if ((config.generation != disk.record.generation() && !precedes_takeover) ||
+      !config.HasOtherCurrentReplica(0))
     return false;
   for (const ReplicaEntry& entry : config.replicas) {
     // A state that rests on what a store reported does not outlive that store's boot.
@@ -146,7 +154,13 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
         return absl::InvalidArgumentError("unknown feature level");
       }
       return Mutation([&](GlobalState& target) {
-        target.feature_level = std::max(target.feature_level, command.raise_feature_level());
+        const FeatureLevel old_level = target.feature_level;
+        target.feature_level = std::max(old_level, command.raise_feature_level());
+        if (old_level >= kFeatureLevelV07) return;
+        // An earlier recovery has kept their positions.
+        for (const auto& [id, disk] : target.disks) {
+          if (!disk.record.has_parent()) RestartFlattensOfDescendants(target, id);
+        }
       });
     default:
       return Mutation();
@@ -208,6 +222,44 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
   }
 }
 
+// Returns the key of the snapshot that a valid `request` deletes. It must outlive the snapshot, or
+// a repetition would create another one.
+std::optional<uint64_t> FindCreationKey(const GlobalState& state, const pb::AdminRequest& request) {
+  if (!request.has_delete_snapshot() || state.feature_level < kFeatureLevelV07) return std::nullopt;
+  const pb::AdminRequest::DeleteSnapshot& deletion = request.delete_snapshot();
+  return state.FindDisk(deletion.disk())->FindSnapshot(deletion.snapshot())->idempotency_key();
+}
+
+// Runs `mutation`, and remembers the key of `command` with the changes that make up its effect.
+void ApplyRequest(GlobalState& state, const pb::Command::Admin& command, const Mutation& mutation) {
+  const pb::AdminRequest& request =
+      command.has_finished_request() ? command.finished_request() : command.request();
+  pb::RequestRecord record;
+  record.set_epoch(state.epoch);
+  const std::optional<uint64_t> creation_key = FindCreationKey(state, command.request());
+  if (creation_key && !state.HasSeenKey(*creation_key)) {
+    record.set_idempotency_key(*creation_key);
+    state.RememberRequest(record);
+  }
+  record.set_idempotency_key(command.request().idempotency_key());
+  if (command.request().has_delete_disk()) {
+    pb::RequestRecord::DiskChange& change = *record.add_changes();
+    change.set_disk(state.disk_ids.at(request.delete_disk().name()));
+    change.set_epoch(state.epoch);
+  }
+  mutation(state);
+  for (const std::string& name : ListChangedDisks(request)) {
+    const DiskState* disk = state.FindDisk(name);
+    if (disk == nullptr) continue;
+    pb::RequestRecord::DiskChange& change = *record.add_changes();
+    change.set_disk(disk->record.id());
+    change.set_epoch(disk->record.epoch());
+  }
+  // Every store records revocations.
+  record.set_needs_backup(record.changes().empty() && !request.has_revoke_credentials());
+  state.RememberRequest(std::move(record));
+}
+
 }  // namespace
 
 pb::Command MakeAdminCommand(const pb::AdminRequest& request) {
@@ -229,9 +281,8 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
   if (state.HasSeenKey(key)) return Mutation();
   PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));
   if (!mutation) return mutation;
-  return Mutation([key, mutation = std::move(mutation)](GlobalState& target) {
-    mutation(target);
-    target.RememberKey(key);
+  return Mutation([&command, mutation = std::move(mutation)](GlobalState& target) {
+    ApplyRequest(target, command, mutation);
   });
 }
 
@@ -264,10 +315,7 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
 }
 
 Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature) {
-  if (state.feature_level >= level) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} needs feature level {}, but the cluster has level {}; finish upgrading every node",
-      feature, level, state.feature_level));
+  return CheckFeatureLevel({level, feature}, state.feature_level);
 }
 
 Status ValidateName(const char* kind, const std::string& name) {

@@ -174,9 +174,8 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
   }
   pb::DiskRecord record = disk->record;
   record.set_size_bytes(request.size_bytes());
-  if (request.reconnect()) {
-    PETAL_RETURN_IF_ERROR(
-        RequireFeatureLevel(state, kFeatureLevelV06, "`disk resize --reconnect`"));
+  // A leader of 0.5.0 commits the field, and resizes the disk without it.
+  if (request.reconnect() && state.feature_level >= kFeatureLevelV06) {
     for (pb::AttachmentRecord& entry : *record.mutable_attachment_records())
       entry.mutable_attachment()->set_reconnect_size_bytes(request.size_bytes());
   }

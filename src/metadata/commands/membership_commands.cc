@@ -108,6 +108,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
     record.set_id(++state.last_store_id);
     record.set_server(server.id());
     record.set_uuid(store.uuid());
+    state.absent_replicas.RestoreFormerEntries(store.uuid(), record.id());
   }
   auto& boot_ids = *record.mutable_earlier_boot_ids();
   boot_ids.erase(std::remove(boot_ids.begin(), boot_ids.end(), store.boot_id()), boot_ids.end());

@@ -108,6 +108,10 @@ void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::stri
   if (!gateway.empty() && disk.owner_instance() != disk.previous_instance()) {
     disk.set_ownership_period_start(disk.generation());
   }
+  if (state.feature_level >= kFeatureLevelV07 && !gateway.empty() &&
+      !state.gateways.at(gateway).uri_template().empty()) {
+    disk.set_last_gateway(gateway);
+  }
   disk.set_owner(std::string(gateway));  // `gateway` may be a field of `disk`.
   disk.set_release_requested(false);
   disk.clear_successor();
@@ -249,6 +253,7 @@ StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
   return Mutation([record](GlobalState& target) {
     target.PutDisk(record);
     ForgetDigests(target, record.id());
+    RestartFlattensOfDescendants(target, record.id());
     target.AddEvent(fmt::format("an operator accepted data loss on disk {}", record.name()));
   });
 }

@@ -83,10 +83,10 @@ void CommandLog::AddBatchCallback(BatchCallback on_done) {
   flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
 }
 
-Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
+Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentFacts& facts,
                                               const SegmentConfig* config) {
   Future<Epoch> committed(node_.loop);
-  AddBatchCallback([index = BatchChange({id, segment, config}),
+  AddBatchCallback([index = BatchChange({id, facts, config}),
                     set_epoch = committed.GetSetter()](const pb::CommandResult& result) {
     set_epoch(IsApplied(result, index) ? result.epoch() : 0);
   });

@@ -40,10 +40,10 @@ class CommandLog {
   // Returns once the command has been applied, with its error if it was refused.
   Task<Status> Commit(pb::Command command);
 
-  // Commits `config` as the successor of `segment`, or a new proposal if `config` is null. Changes
-  // of one loop iteration share a command. Yields the epoch, or 0 if the change did not apply
-  // or fails ValidateConfigTransition.
-  Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
+  // Commits `config` as the successor of facts.segment, or a new proposal if `config` is null.
+  // Changes of one loop iteration share a command. Yields the epoch, or 0 if the change did not
+  // apply or fails ValidateConfigTransition.
+  Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentFacts& facts,
                                     const SegmentConfig* config);
 
   // As above, in one command. Yields whether each change has applied.

@@ -10,6 +10,7 @@
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/leader/admin/abandoned_copies.h"
 #include "metadata/leader/admin/command_confirmation.h"
+#include "metadata/leader/admin/request_keys.h"
 #include "metadata/leader/membership/server_reachability.h"
 #include "metadata/leader/membership/server_sample.h"
 #include "metadata/leader/membership/stop_record.h"
@@ -188,10 +189,13 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
 
 Task<CallResult> Leader::HandleAdminRequest(std::shared_ptr<Channel> client,
                                             pb::AdminRequest request) {
-  if (request.has_trust_servers()) PETAL_CO_RETURN_IF_ERROR(proof_.TakeTrustedMembers(request));
+  PETAL_CO_RETURN_IF_ERROR(feature_gate_.CheckAdminRequest(client->GetPeer(), request));
+  if (request.has_trust_servers())
+    PETAL_CO_RETURN_IF_ERROR(co_await proof_.TakeTrustedMembers(request));
   PETAL_CO_RETURN_IF_ERROR(proof_.AdmitRequest(request));
   CallResult result = pb::Response();
-  if (!request.has_trust_servers() || !request.trust_servers().names().empty()) {
+  if (!request.has_trust_servers() || !request.trust_servers().names().empty() ||
+      IsRepeatable(context_.state, request)) {
     result =
         co_await ConfirmAdminRequest(context_, monitor_, servers_, backup_writer_,
                                      std::move(client), request, admin_.HandleRequest(request));
@@ -242,6 +246,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     HandleReplicaReports(store);
     CheckAbsentReplicas(store, heartbeat.applied_epoch());
   }
+  session->device_failure_report_time = healthy.empty() ? context_.GetTime() : Time::min();
   monitor_.MarkUp(healthy);
   membership_.GetMaintenance().UpdateExclusions(healthy);
   if (heartbeat.is_stopping()) {

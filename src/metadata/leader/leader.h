@@ -7,6 +7,7 @@
 #include "metadata/leader/admin/backup_writer.h"
 #include "metadata/leader/capacity/space_broker.h"
 #include "metadata/leader/membership/feature_gate.h"
+#include "metadata/leader/membership/host_refutation.h"
 #include "metadata/leader/membership/last_server_finder.h"
 #include "metadata/leader/membership/state_proof.h"
 #include "metadata/leader/reconfiguration/snapshot_watchdog.h"
@@ -25,6 +26,13 @@ class Leader final : private StateObserver {
 
   void HandleRequest(Channel& channel, const pb::Request& request);
   void HandleClosedChannel(Channel& channel);
+  // Call it after the first command of the term. A recovery takes a term that only a gateway knows
+  // for a sign of old images.
+  void SendTermToServers() { servers_.UpdateAllSessions(); }
+  // `witness` must outlive this object.
+  void CheckChangeWitness(const ChangeWitness& witness) {
+    tasks_.Spawn(HaltIfRefutedByHost(context_, witness));
+  }
   pb::ClusterStatus DescribeCluster() { return admin_.GetReporter().DescribeClusterNow(); }
 
  private:
@@ -61,7 +69,7 @@ class Leader final : private StateObserver {
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
   StateProof proof_{context_, monitor_, servers_, gateways_};
-  BackupWriter backup_writer_{context_, servers_};
+  BackupWriter backup_writer_{context_, monitor_, servers_};
   LastServerFinder last_servers_{context_, monitor_, gateways_};
   FailureDetector detector_;
   Reconciler reconciler_;

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "metadata/global_state.h"
+#include "metadata/rules/segment_facts.h"
 
 namespace petal {
 
@@ -11,8 +11,8 @@ namespace petal {
 // build one.
 class SegmentChange {
  public:
-  // Makes `config` the successor of `segment`, or opens a proposal if `config` is null.
-  SegmentChange(SegmentId id, const SegmentRecord& segment, const SegmentConfig* config);
+  // Makes `config` the successor of facts.segment, or opens a proposal if `config` is null.
+  SegmentChange(SegmentId id, const SegmentFacts& facts, const SegmentConfig* config);
 
   SegmentId GetId() const { return id_; }
   // A serialized pb::Command, or the error of ValidateConfigTransition.

@@ -28,8 +28,9 @@ struct Pass {
   bool skips_up_devices = false;
 };
 constexpr Pass kLostSlotPass = {kRequired, kMaxEvacuationFill, true};
-constexpr std::array<Pass, 3> kPasses = {
-    {{kRequired, kMaxFill}, kLostSlotPass, {kLastResort, kMaxFill}}};
+// The last one completes a drain in a cluster that is close to its usable capacity.
+constexpr std::array<Pass, 4> kPasses = {
+    {{kRequired, kMaxFill}, kLostSlotPass, {kLastResort, kMaxFill}, {kRequired, kMaxWriteFill}}};
 
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
@@ -105,6 +106,13 @@ void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
   if (pass.skips_up_devices) std::erase_if(slots, is_up);
   std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, pass.eligibility); });
   MoveInParts(model, position, slots, pass.eligibility, bisection_count);
+  // The two-copy disks of a ring do not wait for a third server.
+  const size_t three_copy_count = std::erase_if(slots, [&](DiskSlot slot) {
+    return model.disks[slot.disk].original->copy_count > kMinCopyCount;
+  });
+  std::erase_if(slots,
+                [&](DiskSlot slot) { return !model.stores[model.GetStore(slot)].is_leaving; });
+  if (three_copy_count != 0) MoveInParts(model, position, slots, pass.eligibility, bisection_count);
   if (pass.eligibility != kLastResort || bisection_count == kMaxBisectionsPerCall) return;
   for (const DiskSlot slot : ListLeavingSlots(model, position)) {
     if (!is_up(slot)) MoveToFullSibling(model, slot);

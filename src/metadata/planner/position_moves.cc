@@ -33,8 +33,25 @@ ServerRequest MakeRequest(const ClusterModel& model, Position position,
   return request;
 }
 
+bool WouldLoseHomes(const ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                    ServerIndex server) {
+  const Ring& ring = model.rings[position.ring];
+  if (ring.copy_count == kMinCopyCount) return false;
+  absl::InlinedVector<ServerIndex, kMaxCopyCount> servers = {server};
+  for (uint32_t slot = 0; slot < ring.servers.size(); ++slot) {
+    if (slot == position.slot || std::ranges::count(servers, ring.servers[slot]) != 0) continue;
+    servers.push_back(ring.servers[slot]);
+    if (servers.size() == kMaxCopyCount) return false;
+  }
+  return std::ranges::count(servers, ring.servers[position.slot]) == 0 &&
+         std::ranges::any_of(slots, [&](DiskSlot slot) {
+           return model.disks[slot.disk].original->copy_count > servers.size();
+         });
+}
+
 bool MoveToServer(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
                   ServerIndex server, Eligibility eligibility) {
+  if (WouldLoseHomes(model, position, slots, server)) return false;
   auto targets = ChooseStores(model, server, slots, std::max(eligibility, kRequired));
   if (!targets && eligibility == kLastResort) {
     targets = ChooseStores(model, server, slots, kLastResort);
@@ -58,7 +75,8 @@ bool MoveToBestServer(ClusterModel& model, Position position, std::span<const Di
     const std::optional<ServerChoice> choice =
         ChooseServer(model, request, [&](ServerIndex server) {
           return !(eligibility == kOptional && model.servers[server].is_busy) &&
-                 std::ranges::count(rejected, server) == 0 && filter(server);
+                 std::ranges::count(rejected, server) == 0 &&
+                 !WouldLoseHomes(model, position, slots, server) && filter(server);
         });
     if (!choice) return false;
     if (choice->penalty.exceeds_max_width) {

@@ -15,8 +15,14 @@ std::vector<DiskSlot> ListSlots(const ClusterModel& model, Position position);
 ServerRequest MakeRequest(const ClusterModel& model, Position position,
                           std::span<const DiskSlot> slots, Eligibility eligibility);
 
+// Returns whether moving `slots`, some or all of those of `position`, to `server` would take a
+// server from the ring of a disk that has no more servers than copies.
+bool WouldLoseHomes(const ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                    ServerIndex server);
+
 // Moves `slots`, some or all of those of `position`, to `server`. If they are not all, their disks
-// get a template of their own. Returns false and changes nothing if they do not fit on its devices.
+// get a template of their own. Returns false and changes nothing if they do not fit on its devices,
+// or if WouldLoseHomes.
 bool MoveToServer(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
                   ServerIndex server, Eligibility eligibility);
 

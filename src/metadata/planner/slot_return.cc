@@ -31,7 +31,10 @@ void ReturnPosition(ClusterModel& model, Position position, const FormerHomes& f
   if (ring.servers[position.slot] != server) {
     const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
     const auto other_targets = ChooseStores(model, server, other_slots, kRequired);
-    if (server == neighbors.left || server == neighbors.right || !other_targets) return;
+    if (server == neighbors.left || server == neighbors.right || !other_targets ||
+        WouldLoseHomes(model, position, ListSlots(model, position), server)) {
+      return;
+    }
     model.SetServer(position, server);
     model.MoveSlots(other_slots, *other_targets);
   }

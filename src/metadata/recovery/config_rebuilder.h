@@ -19,6 +19,8 @@ struct StoredReplica {
   ServerId server = 0;
   // Of the store's last registered boot.
   Epoch incarnation = 0;
+  // See SurveyedStore::IsAdmitted.
+  bool is_admitted = false;
   // As in pb::StoreInventory::Replica.
   std::vector<Version> generation_ends;
   // The entries for its segment in the store's copy of the disk record.

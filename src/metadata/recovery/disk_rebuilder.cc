@@ -13,12 +13,10 @@
 #include "metadata/recovery/ring_rebuilder.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
+#include "protocol/unseen_changes.h"
 
 namespace petal {
 namespace {
-
-// Skips the generations and layers that the former group may have told only to gateways.
-constexpr uint32_t kUnseenChangeCount = 1024;
 
 // For a disk whose stores ran a release that kept no records.
 StatusOr<pb::DiskRecord> MakeUnknownRecord(DiskId id, const DiskEvidence& evidence,
@@ -42,13 +40,15 @@ StatusOr<pb::DiskRecord> MakeUnknownRecord(DiskId id, const DiskEvidence& eviden
   return record;
 }
 
-// A leader of 0.3.0 resizes a disk without updating its stored records.
+// A leader of 0.3.0 resizes a disk without updating its stored records. The record's size covers
+// the writes of earlier generations, unless a restore has been undone since.
 void ExtendToStoredData(GlobalState& state, const DiskEvidence& evidence, uint32_t slot_count,
                         pb::DiskRecord& record) {
   uint64_t end_block = 0;
   for (const auto& [index, replicas] : evidence.segments) {
     for (const StoredReplica& replica : replicas) {
-      if (replica.end_block == 0) continue;
+      if (replica.end_block == 0 || replica.progress.last.generation < record.generation())
+        continue;
       end_block =
           std::max(end_block, Geometry(slot_count).GetDiskBlock(index, replica.end_block - 1) + 1);
     }
@@ -68,6 +68,8 @@ void KeepPendingSnapshot(GlobalState& state, pb::DiskRecord& record) {
   state.AddEvent(fmt::format("snapshot {0}@{1} may be unfinished, and is now {0}@{2}",
                              record.name(), snapshot.name(), name));
   snapshot.set_name(name);
+  // A repetition must not take it for the finished snapshot.
+  snapshot.clear_idempotency_key();
   snapshot.set_is_pending(false);
 }
 
@@ -152,6 +154,18 @@ bool IsStillDoubtful(const pb::DiskRecord& record, uint32_t index,
          });
 }
 
+// Returns the watermark of the stale `segment`; none if `disk recover` can have given it up.
+Version GetRecordedWatermark(const pb::DiskRecord& record, const SegmentRecord& segment) {
+  return segment.watermark != 0 && segment.config.generation >= record.recovery_generation()
+             ? segment.GetWatermark()
+             : Version();
+}
+
+bool AreAllBelow(const std::vector<StoredReplica>& replicas, Version version) {
+  return std::ranges::all_of(
+      replicas, [&](const StoredReplica& replica) { return replica.progress.last < version; });
+}
+
 // Returns whether an owner has acknowledged or inherited a write that no replica has, and that no
 // `disk recover` can have given up.
 bool LacksAcknowledgedWrite(const pb::DiskRecord& record, uint32_t index,
@@ -162,10 +176,7 @@ bool LacksAcknowledgedWrite(const pb::DiskRecord& record, uint32_t index,
   const Version watermark = Decode(report->second.watermark());
   // The replicas need not have entered a generation that has no write.
   const Version durable = watermark.sequence != 0 ? watermark : Decode(report->second.base());
-  return watermark.generation >= record.recovery_generation() &&
-         std::ranges::all_of(replicas, [&](const StoredReplica& replica) {
-           return replica.progress.last < durable;
-         });
+  return watermark.generation >= record.recovery_generation() && AreAllBelow(replicas, durable);
 }
 
 Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence& evidence) {
@@ -205,7 +216,9 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
     if (is_still_doubtful) {
       record.set_rebuild_owner_instance(evidence.record.rebuild_owner_instance());
     }
+    const Version watermark = GetRecordedWatermark(record, segment);
     const bool is_lost = (!has_stored_replica && may_have_data) || is_still_doubtful ||
+                         AreAllBelow(replicas, watermark) ||
                          LacksAcknowledgedWrite(record, index, replicas, stores.owner_reports);
     SegmentConfig config =
         RebuildConfig(segment.config, evidence.record, index, replicas, is_lost, stores);
@@ -213,6 +226,7 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
         RebuildConflicts(state, record, {record.id(), index}, replicas, segment.config, config));
     if (NeedsDiskRecovery(config, stores)) record.add_doubtful_segments(index);
     segment = {std::move(config)};
+    if (segment.IsWatermarkRaisedBy(watermark)) segment.watermark = watermark.sequence;
   }
   record.set_rebuild_generation(record.doubtful_segments().empty() ? 0 : record.generation());
   for (const std::string& name : disk.ListGateways()) {

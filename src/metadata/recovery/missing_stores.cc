@@ -69,6 +69,12 @@ size_t CountMissingLaterStores(const GlobalState& state, const SurveyedStores& m
   return later_count - std::min(later_count, later_ids.size() + unnumbered_count);
 }
 
+// Returns whether the store's host, or a leader after `recorded_epoch`, has refuted its data.
+bool HasUnrecordedRollback(const SurveyedStore& store, Epoch recorded_epoch) {
+  return IsRefutedByHost(store.description) ||
+         store.description.rollback_incarnation() > recorded_epoch;
+}
+
 }  // namespace
 
 MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& members,
@@ -89,7 +95,8 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
                     has_answered ? "has older data than it acknowledged" : "does not answer"));
   }
   for (const auto& [uuid, store] : members) {
-    if (state.store_ids.contains(uuid) || !IsRefutedByHost(store.description)) continue;
+    if (state.store_ids.contains(uuid) || !HasUnrecordedRollback(store, /*recorded_epoch=*/0))
+      continue;
     missing.may_hold_data = true;
     missing.descriptions.push_back(store.GetName() + " has older data than it acknowledged");
   }
@@ -131,7 +138,9 @@ StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& members) 
 
 // A store forgets its earlier boots when it registers, so `record` proves nothing after that.
 bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
-  if (IsRefutedByHost(store.description)) return true;
+  // The incarnation that a recovery assigns is trusted_since + 1.
+  const Epoch recorded_epoch = std::min(record.trusted_since() + 1, record.incarnation());
+  if (HasUnrecordedRollback(store, recorded_epoch)) return true;
   return store.description.boot_id() != record.boot_id() &&
          store.hints.incarnation() <= record.incarnation() &&
          !IsStoreIntact(record, store.description, pb::Boot());

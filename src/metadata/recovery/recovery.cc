@@ -6,12 +6,14 @@
 
 #include "metadata/commands/commands.h"
 #include "metadata/recovery/backup.h"
+#include "metadata/recovery/lost_history.h"
 #include "metadata/recovery/member_selection.h"
 #include "metadata/recovery/missing_stores.h"
 #include "metadata/recovery/store_survey.h"
 #include "metadata/rules/store_relation.h"
 #include "metadata/state_snapshot.h"
 #include "paxos/forced_group.h"
+#include "protocol/conversions.h"
 #include "protocol/leader_finder.h"
 #include "protocol/view_signer.h"
 
@@ -121,23 +123,26 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
   }
 }
 
-// If every store of a segment has restarted, only a gateway can reveal that all are old images.
-std::set<std::string> ListWitnessGateways(const GlobalState& state, const SurveyedStores& stores) {
-  std::set<StoreId> restarted_stores;
-  for (const auto& [uuid, store] : stores) {
-    const auto id = state.store_ids.find(uuid);
-    if (id != state.store_ids.end() && !store.description.earlier_boots().empty())
-      restarted_stores.insert(id->second);
+// A restarted store may be an image from before it continued a segment alone, or from before the
+// disk's creation, and any gateway may have attached the disk since. `state` was rebuilt from
+// `stale_state` and `stores`.
+std::set<std::string> ListWitnessGateways(const GlobalState& stale_state, const GlobalState& state,
+                                          const SurveyedStores& stores,
+                                          std::set<std::string> running_gateways) {
+  if (!HasRestartedStore(stores)) return {};
+  std::set<std::string> gateways = std::move(running_gateways);
+  for (const auto& [name, gateway] : stale_state.gateways) {
+    if (!gateway.uri_template().empty()) gateways.insert(name);
   }
-  const auto has_only_restarted_stores = [&](const SegmentRecord& segment) {
-    return std::ranges::all_of(segment.config.replicas, [&](const ReplicaEntry& entry) {
-      return !entry.IsInWriteSet() || restarted_stores.contains(entry.store);
-    });
-  };
-  std::set<std::string> gateways;
   for (const auto& [id, disk] : state.disks) {
-    if (std::ranges::any_of(disk.segments, has_only_restarted_stores))
-      gateways.insert(disk.record.attachments().begin(), disk.record.attachments().end());
+    const pb::DiskRecord& record = disk.record;
+    gateways.insert(record.attachments().begin(), record.attachments().end());
+    // A state that knows of the last gateway lists it, unless it has been gone for a day.
+    const DiskState* stale_disk = stale_state.FindDisk(id);
+    if (!record.last_gateway().empty() &&
+        (stale_disk == nullptr || stale_disk->record.last_gateway() != record.last_gateway())) {
+      gateways.insert(record.last_gateway());
+    }
   }
   return gateways;
 }
@@ -156,6 +161,48 @@ Task<Status> WaitForGateways(EventLoop& loop, const StoreSurvey& survey,
       "gateway, or pass --accept-data-loss, which loses nothing unless devices were restored from "
       "old images",
       JoinDescriptions({gateways.begin(), gateways.end()})));
+}
+
+// Returns the replicas of `store` that the rebuilt `state` omits, because another history has
+// replaced them. Their versions could pass for current ones once the store rejoins the segment.
+pb::RecoveryRequest::Segments ListSupersededReplicas(const GlobalState& state,
+                                                     const SurveyedStore& store) {
+  pb::RecoveryRequest::Segments segments;
+  const StoreId store_id = state.store_ids.at(store.description.uuid());
+  if (state.stores.at(store_id).record.was_recovered_whole()) return segments;
+  for (const pb::StoreInventory::Replica& replica : store.inventory.replicas()) {
+    const SegmentId id = Decode(replica.segment());
+    const SegmentRecord* segment = state.FindSegment(id);
+    if (segment != nullptr && segment->config.FindReplica(store_id) == nullptr &&
+        state.absent_replicas.FindEntry(store_id, id) == nullptr) {
+      *segments.add_ids() = replica.segment();
+    }
+  }
+  return segments;
+}
+
+Status CheckReplicasCanBeDropped(const GlobalState& state, const SurveyedStores& stores) {
+  for (const auto& [uuid, store] : stores) {
+    if (store.max_feature_level < kFeatureLevelV07 &&
+        !ListSupersededReplicas(state, store).ids().empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} has replicas of a superseded history, which its release cannot delete "
+                      "safely; upgrade that server",
+                      store.GetName()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> DropSupersededReplicas(StoreSurvey& survey, const GlobalState& state,
+                                    const SurveyedStores& stores) {
+  PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(state, stores));
+  for (const auto& [uuid, store] : stores) {
+    pb::RecoveryRequest::Segments segments = ListSupersededReplicas(state, store);
+    if (segments.ids().empty()) continue;
+    PETAL_CO_RETURN_IF_ERROR(co_await survey.DropReplicas(store, std::move(segments)));
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -180,22 +227,33 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
                             co_await WaitForStores(loop, survey, finder, options, state));
 
   const Epoch source_epoch = state.epoch;
-  const Epoch fence_epoch = ChooseFenceEpoch(state, stores);
+  const pb::HistoryPosition host_position = member.change_witness->GetPosition();
+  // The positions in the hosts' memory must not refute the recovered state.
+  const Epoch fence_epoch = std::max(ChooseFenceEpoch(state, stores),
+                                     HasInstallation(stores, host_position.installation_id())
+                                         ? host_position.stamp().epoch() + kRecoveryEpochGap
+                                         : 0);
   const auto rebuild_state = [&](GlobalState& target) {
-    return RebuildState(target, stores, fence_epoch, options.layout, survey.GetOwnerReports());
+    return RebuildState(target, stores, fence_epoch, options.layout,
+                        survey.BuildOwnerReports(stores));
   };
   // Finds the reasons for a refusal while the stores still serve.
   PETAL_CO_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
   PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
+  PETAL_CO_RETURN_IF_ERROR(CheckReplicasCanBeDropped(copy, stores));
   if (!options.accepts_data_loss) {
-    const std::set<std::string> gateways = ListWitnessGateways(copy, stores);
+    const std::set<std::string> gateways =
+        ListWitnessGateways(state, copy, stores, survey.ListRunningGateways());
     const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
     PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
+    PETAL_CO_RETURN_IF_ERROR(
+        CheckNoHistoryIsLost(state, stores, host_position, survey.GetGatewayPositions()));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();
   if (status.ok()) status = rebuild_state(state);
+  if (status.ok()) status = co_await DropSupersededReplicas(survey, state, stores);
   if (!status.ok()) {
     co_return Status(status.code(),
                      GetMessage(status) + "; disks wait until this command is run again");

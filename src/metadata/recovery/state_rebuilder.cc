@@ -12,15 +12,17 @@
 #include "metadata/recovery/fork_resolver.h"
 #include "metadata/recovery/member_selection.h"
 #include "metadata/recovery/missing_stores.h"
+#include "metadata/recovery/request_rebuilder.h"
 #include "protocol/conversions.h"
 
 namespace petal {
 namespace {
 
 ServerId EnsureServer(GlobalState& state, const pb::RegisterServer& server) {
-  if (const pb::ServerRecord* known = state.FindServer(server.name())) return known->id();
-  pb::ServerRecord record;
-  record.set_id(++state.last_server_id);
+  const pb::ServerRecord* known = state.FindServer(server.name());
+  if (known != nullptr && known->rack() == server.rack()) return known->id();
+  pb::ServerRecord record = known != nullptr ? *known : pb::ServerRecord();
+  if (known == nullptr) record.set_id(++state.last_server_id);
   record.set_name(server.name());
   record.set_rack(server.rack());
   state.PutServer(record);
@@ -32,6 +34,8 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
   pb::StoreRecord record;
   if (const auto id = state.store_ids.find(description.uuid()); id != state.store_ids.end()) {
     record = state.stores.at(id->second).record;
+    // A running server does not register its rack again.
+    if (state.FindServer(store.server.name()) != nullptr) EnsureServer(state, store.server);
   } else {
     MarkCovered("recovery.unknown_store");
     const StoreId former_id = store.hints.store_id();
@@ -39,10 +43,13 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
     record.set_id(is_free ? former_id : ++state.last_store_id);
     record.set_server(EnsureServer(state, store.server));
     record.set_uuid(description.uuid());
+    state.absent_replicas.RestoreFormerEntries(description.uuid(), record.id());
   }
   record.set_label(description.label());
   record.set_address(store.server.address());
-  record.clear_first_thread_address();
+  const bool has_process_fields =
+      std::max(state.feature_level, store.hints.feature_level()) >= kFeatureLevelV05;
+  record.set_first_thread_address(has_process_fields ? store.server.first_thread_address() : "");
   record.set_capacity_bytes(description.capacity_bytes());
   record.set_incarnation(state.epoch);
   record.set_trusted_since(fence_epoch);
@@ -111,6 +118,18 @@ void CancelDrains(GlobalState& state) {
   }
 }
 
+// They may have been ended since, and would postpone the re-mirroring of a dead server.
+void EndMaintenances(GlobalState& state) {
+  for (const auto& [id, server] : state.servers) {
+    if (server.maintenance_epoch() == 0) continue;
+    pb::ServerRecord record = server;
+    record.clear_maintenance_end_ms();
+    record.clear_maintenance_epoch();
+    state.PutServer(record);
+    state.AddEvent(fmt::format("the metadata recovery ended the maintenance of {}", record.name()));
+  }
+}
+
 // An earlier recovery has omitted the replica, and its store has had no update since.
 bool IsDroppedByRecovery(const GlobalState& state, StoreId store, const SurveyedStore& surveyed,
                          SegmentId id) {
@@ -156,16 +175,11 @@ bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
          .config = replica.has_config() ? std::optional(Decode(replica.config())) : std::nullopt,
          .server = state.stores.at(store).record.server(),
          .incarnation = surveyed.hints.incarnation(),
+         .is_admitted = surveyed.IsAdmitted(replica),
          .generation_ends = std::move(generation_ends),
          .absent_peers = std::move(absent_peers[Decode(replica.segment())])});
   }
   return has_added_all;
-}
-
-// Returns whether its server has kept running since a leader admitted it to the write set.
-bool IsAdmitted(const StoredReplica& replica) {
-  const ReplicaEntry* entry = replica.config ? replica.config->FindReplica(replica.store) : nullptr;
-  return entry != nullptr && entry->incarnation >= replica.incarnation;
 }
 
 // Only the lost state knew whether a clean stop was a store's last, and whether its earlier
@@ -175,7 +189,7 @@ void MarkSoleMembersUnproven(GlobalState& state, const std::vector<StoredReplica
     const auto is_peer = [&](const StoredReplica& other) {
       return &other != &replica && other.progress.last >= replica.progress.acknowledged;
     };
-    if (IsAdmitted(replica) || std::ranges::any_of(replicas, is_peer)) continue;
+    if (replica.is_admitted || std::ranges::any_of(replicas, is_peer)) continue;
     pb::StoreRecord record = state.stores.at(replica.store).record;
     record.clear_intact_since();
     state.PutStore(record);
@@ -187,7 +201,8 @@ void MarkSoleMembersUnproven(GlobalState& state, const std::vector<StoredReplica
 Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
   Epoch highest_epoch = state.epoch;
   for (const auto& [uuid, store] : stores) {
-    highest_epoch = std::max(highest_epoch, store.server.highest_epoch());
+    highest_epoch = std::max({highest_epoch, store.server.highest_epoch(),
+                              store.description.host_last_update().epoch()});
   }
   return highest_epoch + kRecoveryEpochGap;
 }
@@ -205,6 +220,8 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
   state.epoch = fence_epoch + 1;
   // The stores' last updates may belong to terms that the stale state lacks.
   state.terms.clear();
+  // Otherwise each store's new trusted_since would count as a rollback under an unproven leader.
+  state.unproven_epoch = 0;
   state.last_store_id = GetLastStoreId(state, stores);
   for (const auto& [id, store] : state.stores) {
     if (!stores.contains(store.record.uuid())) AbandonStore(state, store.record);
@@ -213,6 +230,7 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
   for (auto& [uuid, may_return] : state.former_stores)
     may_return = may_return && stores.contains(uuid);
   CancelDrains(state);
+  EndMaintenances(state);
   DiskEvidenceMap disks;
   std::set<uint64_t> serials(state.revoked_serials.begin(), state.revoked_serials.end());
   for (const auto& [uuid, store] : stores) {
@@ -244,6 +262,7 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     disk->second.stated_slot_count = slot_count;
   }
   if (!disks.empty()) AddPlaceholderIfNeeded(state);
+  RebuildRequests(state, stores, disks);
   return RebuildDisks(state, store_evidence, std::move(disks));
 }
 

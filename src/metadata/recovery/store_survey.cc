@@ -11,6 +11,8 @@ namespace petal {
 namespace {
 
 constexpr Duration kCallTimeout = 20s;
+// With the retained watermarks, a page stays below Channel::kMaxClientFrameSize.
+constexpr uint32_t kSegmentsPerPage = 8192;
 
 Status MakeRecoveryError() { return absl::UnavailableError("the metadata is being recovered"); }
 
@@ -48,13 +50,12 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
       peer.role() == pb::ROLE_GATEWAY && peer.feature_level() >= kFeatureLevelV06;
   if (peer.role() == pb::ROLE_GATEWAY) {
     const Time now = node_.loop.GetTime();
-    if (now - first_gateway_contacts_.emplace(peer.name(), now).first->second >= kMinSurveyTime)
-      surveyed_gateways_.insert(peer.name());
+    GatewayContact& contact =
+        gateway_contacts_.try_emplace(peer.name(), GatewayContact{now}).first->second;
+    contact.last_time = now;
+    contact.must_register = peer.feature_level() >= kFeatureLevelV07;
   }
-  if (is_gateway && request.has_register_gateway()) {
-    return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
-  }
-  if (is_gateway) AddEarlierWatermarks(peer.name(), request.earlier_watermarks(), owner_reports_);
+  if (is_gateway && !request.has_find_leader()) return HandleGatewayRequest(channel, request);
   if (request.has_find_leader()) {
     pb::Response response;
     response.mutable_leader_hint()->set_is_leader(is_storage || is_gateway);
@@ -71,8 +72,8 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
                         known->second.server.address(), server.address()));
         continue;
       }
-      const SurveyedStore& surveyed =
-          silent_stores_[store.uuid()] = {server, store, channel.GetPeerSerial()};
+      const SurveyedStore& surveyed = silent_stores_[store.uuid()] = {
+          server, store, channel.GetPeerSerial(), peer.feature_level()};
       if (store.has_failed()) continue;
       if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore(surveyed));
     }
@@ -80,19 +81,84 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
   channel.Respond(request.id(), MakeRecoveryError());
 }
 
-// The gateway closes the connection once its registration is answered.
-Task<> StoreSurvey::QueryGateway(std::shared_ptr<Channel> channel, uint64_t request_id) {
-  pb::Request request;
-  request.mutable_list_owned_segments();
-  const CallResult result = co_await channel->Call(request, kCallTimeout);
-  channel->Respond(request_id, MakeRecoveryError());
-  if (!result.ok()) co_return;
-  for (const pb::OwnedSegments::Segment& report : result->owned_segments().segments()) {
-    pb::OwnedSegments::Segment& latest = owner_reports_[Decode(report.id())];
-    if (Decode(report.watermark()) < Decode(latest.watermark())) continue;
-    latest = report;
-    latest.set_gateway(channel->GetPeer().name());
+void StoreSurvey::HandleGatewayRequest(Channel& channel, const pb::Request& request) {
+  const std::string& name = channel.GetPeer().name();
+  GatewayContact& contact = gateway_contacts_.at(name);
+  if (!request.has_register_gateway()) {
+    AddEarlierWatermarks(name, request.earlier_watermarks(), owner_reports_);
+    // A gateway of 0.6.0 would delete a report that has succeeded.
+    const bool is_accepted = contact.must_register && request.has_earlier_watermarks();
+    return channel.Respond(request.id(),
+                           is_accepted ? CallResult(pb::Response()) : MakeRecoveryError());
   }
+  const pb::RegisterGateway& registration = request.register_gateway();
+  pb::HistoryPosition& position = gateway_positions_[name];
+  if (registration.last_update().epoch() > position.stamp().epoch()) {
+    position.set_installation_id(
+        std::max(registration.installation_id(), registration.update_installation_id()));
+    *position.mutable_stamp() = registration.last_update();
+  }
+  if (registration.instance() != contact.registration.instance()) contact.reported_shards.clear();
+  contact.registration = registration;
+  tasks_.Spawn(QueryGateway(channel.shared_from_this(), request));
+}
+
+// The gateway closes the connection once its registration is answered.
+Task<> StoreSurvey::QueryGateway(std::shared_ptr<Channel> channel, pb::Request request) {
+  GatewayContact& contact = gateway_contacts_.at(channel->GetPeer().name());
+  const Status status = co_await FetchOwnerReports(*channel);
+  channel->Respond(request.id(), MakeRecoveryError());
+  if (status.ok() && request.register_gateway().instance() == contact.registration.instance())
+    contact.reported_shards.insert(request.register_gateway().shard_index());
+}
+
+Task<Status> StoreSurvey::FetchOwnerReports(Channel& channel) {
+  const std::string gateway = channel.GetPeer().name();
+  pb::Request request;
+  pb::ListOwnedSegments& page = *request.mutable_list_owned_segments();
+  page.set_max_segment_count(kSegmentsPerPage);
+  while (true) {
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
+                              co_await channel.Call(request, kCallTimeout));
+    for (const pb::OwnedSegments::Segment& report : response.owned_segments().segments()) {
+      pb::OwnedSegments::Segment& latest = owner_reports_[Decode(report.id())];
+      if (Decode(report.watermark()) < Decode(latest.watermark())) continue;
+      latest = report;
+      latest.set_gateway(gateway);
+    }
+    for (const pb::EarlierWatermarks& retained : response.retained_watermarks())
+      AddEarlierWatermarks(gateway, retained, retained_reports_[retained.instance()]);
+    if (response.next_owned_disk() <= page.first_disk()) co_return absl::OkStatus();
+    page.set_first_disk(response.next_owned_disk());
+  }
+}
+
+bool StoreSurvey::HasSurveyedGateway(const std::string& gateway) const {
+  const auto entry = gateway_contacts_.find(gateway);
+  if (entry == gateway_contacts_.end()) return false;
+  const GatewayContact& contact = entry->second;
+  if (contact.must_register || contact.registration.shard_count() != 0)
+    return contact.reported_shards.size() >= std::max(contact.registration.shard_count(), 1U);
+  return contact.last_time - contact.first_time >= kMinSurveyTime;
+}
+
+std::set<std::string> StoreSurvey::ListRunningGateways() const {
+  std::set<std::string> names;
+  for (const auto& [name, contact] : gateway_contacts_) {
+    if (!contact.registration.uri_template().empty()) names.insert(name);
+  }
+  return names;
+}
+
+OwnerReports StoreSurvey::BuildOwnerReports(const SurveyedStores& members) const {
+  OwnerReports reports = owner_reports_;
+  for (const auto& [installation_id, retained] : retained_reports_) {
+    if (!HasInstallation(members, installation_id)) continue;
+    for (const auto& [id, report] : retained) {
+      if (Decode(report.watermark()) > Decode(reports[id].watermark())) reports[id] = report;
+    }
+  }
+  return reports;
 }
 
 Future<CallResult> StoreSurvey::CallStore(const SurveyedStore& store, pb::RecoveryRequest action) {
@@ -178,6 +244,16 @@ Task<Status> StoreSurvey::ListInventories(SurveyedStores& stores) {
   pb::RecoveryRequest action;
   action.set_list_inventory(true);
   return FetchInventories(stores, std::move(action));
+}
+
+Task<Status> StoreSurvey::DropReplicas(const SurveyedStore& store,
+                                       pb::RecoveryRequest::Segments segments) {
+  pb::RecoveryRequest action;
+  *action.mutable_drop_replicas() = std::move(segments);
+  const CallResult result = co_await CallStore(store, std::move(action));
+  if (result.ok()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(fmt::format("cannot delete the superseded replicas of {}: {}",
+                                               store.GetName(), GetMessage(result.status())));
 }
 
 Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch) {

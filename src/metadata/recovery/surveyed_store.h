@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "protocol/feature_level.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
@@ -31,6 +33,8 @@ struct SurveyedStore {
   pb::RegisterServer::Store description;
   // Of its server's credential.
   uint64_t serial = 0;
+  // The highest that its server supports.
+  FeatureLevel max_feature_level = 0;
   pb::RecoveryHints hints;
   // Empty until the store has listed its content.
   pb::StoreInventory inventory;
@@ -43,6 +47,21 @@ struct SurveyedStore {
     return fmt::format("device {} of {}", description.label(), server.name());
   }
 
+  // Returns whether its server has kept running since a leader admitted `replica` to the write set.
+  bool IsAdmitted(const pb::StoreInventory::Replica& replica) const {
+    return replica.is_admitted() ||
+           std::ranges::any_of(replica.config().replicas(), [this](const auto& entry) {
+             return entry.store() == hints.store_id() && entry.incarnation() >= hints.incarnation();
+           });
+  }
+
+  // Returns whether it may have restarted since a leader admitted one of its replicas.
+  bool MayHaveRestarted() const {
+    return !description.earlier_boots().empty() ||
+           !std::ranges::all_of(inventory.replicas(),
+                                [this](const auto& replica) { return IsAdmitted(replica); });
+  }
+
   std::set<DiskId> ListStoredDisks() const {
     std::set<DiskId> ids;
     for (const auto& replica : inventory.replicas()) ids.insert(replica.segment().disk());
@@ -52,6 +71,18 @@ struct SurveyedStore {
 
 // By UUID.
 using SurveyedStores = std::map<std::string, SurveyedStore>;
+
+inline bool HasInstallation(const SurveyedStores& stores, uint64_t installation_id) {
+  return installation_id != 0 && std::ranges::any_of(stores, [&](const auto& entry) {
+           return entry.second.description.installation_id() == installation_id;
+         });
+}
+
+// Returns whether any of `stores` can be an old image.
+inline bool HasRestartedStore(const SurveyedStores& stores) {
+  return std::ranges::any_of(stores,
+                             [](const auto& entry) { return entry.second.MayHaveRestarted(); });
+}
 
 // What the owner with the highest generation, or its next process, has reported of each segment.
 using OwnerReports = std::map<SegmentId, pb::OwnedSegments::Segment>;

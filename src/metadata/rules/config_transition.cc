@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "metadata/rules/replica_set.h"
 #include "protocol/copy_count.h"
 
 namespace petal {
@@ -47,29 +48,33 @@ Status ValidatePlannedChange(const SegmentConfig& old_config, const SegmentConfi
   return absl::OkStatus();
 }
 
-Status ValidateDrops(const SegmentConfig& old_config, const SegmentConfig& config) {
-  const size_t current_count = std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent);
+// A member that is not current holds no copy yet, and a returned replica was dropped before.
+Status ValidateDrops(const SegmentFacts& facts, const SegmentConfig& config) {
+  const SegmentConfig& old_config = facts.segment.config;
   const bool accepts_data_loss = config.reset_generation != old_config.reset_generation;
-  if (current_count >= config.copy_count || accepts_data_loss) return absl::OkStatus();
-  for (const ReplicaEntry& old_entry : old_config.replicas) {
-    if (old_entry.IsCurrent() && config.FindReplica(old_entry.store) == nullptr) {
-      return RefuseEntry(old_entry, fmt::format("is dropped while {} of {} replicas are current",
-                                                current_count, config.copy_count));
-    }
-  }
-  return absl::OkStatus();
+  const auto is_dropped_copy = [&](const ReplicaEntry& entry) {
+    return config.FindReplica(entry.store) == nullptr && !entry.IsReturned() &&
+           (entry.IsCurrent() || !entry.IsInWriteSet());
+  };
+  const auto* dropped = std::ranges::find_if(old_config.replicas, is_dropped_copy);
+  if (dropped == old_config.replicas.end() || accepts_data_loss) return absl::OkStatus();
+  const size_t running_count = CountRunningCopies(facts, config);
+  if (running_count >= facts.copy_count) return absl::OkStatus();
+  return RefuseEntry(*dropped, fmt::format("is dropped while {} of {} replicas are current",
+                                           running_count, facts.copy_count));
 }
 
 }  // namespace
 
-Status ValidateConfigTransition(const SegmentRecord& segment, const SegmentConfig& config) {
+Status ValidateConfigTransition(const SegmentFacts& facts, const SegmentConfig& config) {
+  const SegmentRecord& segment = facts.segment;
   if (config.generation < segment.config.generation) {
     return absl::InternalError(fmt::format("the generation decreases from {} to {}",
                                            segment.config.generation, config.generation));
   }
   PETAL_RETURN_IF_ERROR(ValidateStates(config));
   if (segment.proposal == 0) PETAL_RETURN_IF_ERROR(ValidatePlannedChange(segment.config, config));
-  return ValidateDrops(segment.config, config);
+  return ValidateDrops(facts, config);
 }
 
 }  // namespace petal

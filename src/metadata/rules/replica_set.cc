@@ -1,9 +1,7 @@
 #include "metadata/rules/replica_set.h"
 
 namespace petal {
-namespace {
 
-// Returns whether a current replica of `config` may need a block of the replica on `id`.
 bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId id) {
   const auto may_need_block = [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() && entry.store != id &&
@@ -14,10 +12,16 @@ bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, Sto
          (store.has_conflict || std::ranges::any_of(config.replicas, may_need_block));
 }
 
-}  // namespace
-
 bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config) {
   return CountServers(facts, config, &ReplicaEntry::IsCurrent) >= 2;
+}
+
+size_t CountRunningCopies(const SegmentFacts& facts, const SegmentConfig& config) {
+  return CountServers(facts, config, [&](const ReplicaEntry& entry) {
+    if (!entry.IsCurrent()) return false;
+    const StoreFacts& store = facts.GetStore(entry.store);
+    return store.liveness == Liveness::kUp && store.incarnation == entry.incarnation;
+  });
 }
 
 bool ReserveReplacement(const SegmentFacts& facts, StoreId home, RuleActions& actions) {
@@ -47,30 +51,31 @@ void AddReturnedSources(const SegmentFacts& facts, bool may_delay, SegmentConfig
 }
 
 void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
-  if (CountServers(facts, config, &ReplicaEntry::IsCurrent) < config.copy_count) return;
+  if (CountRunningCopies(facts, config) < facts.copy_count) return;
   const bool are_homes_current =
       std::all_of(facts.homes.begin(), facts.homes.end(), [&](StoreId home) {
         const ReplicaEntry* entry = config.FindReplica(home);
         return entry != nullptr && entry->IsCurrent();
       });
-  const auto is_surplus = [&](const ReplicaEntry& entry) {
-    return !facts.IsHome(entry.store) && (are_homes_current || !entry.IsCurrent());
-  };
-  decltype(config.replicas) kept;
-  for (ReplicaEntry entry : config.replicas) {
-    if (is_surplus(entry)) {
-      if (!MayHoldLastCopy(facts, config, entry.store)) continue;
-      // After a restart, the new view makes the others ask for their blocks, at its new address.
-      const Epoch incarnation = facts.GetStore(entry.store).incarnation;
-      if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
-        entry.incarnation = incarnation;
-        // That hides a rollback, so the replica stops being a joint witness.
-        entry = MakeOfflineEntry(entry);
-      }
+  const SegmentConfig old_config = config;
+  for (const ReplicaEntry& old_entry : old_config.replicas) {
+    const StoreId store = old_entry.store;
+    if (facts.IsHome(store) || (old_entry.IsCurrent() && !are_homes_current)) continue;
+    if (!MayHoldLastCopy(facts, old_config, store)) {
+      SegmentConfig reduced = config;
+      reduced.replicas.erase(reduced.FindReplica(store));
+      if (CountRunningCopies(facts, reduced) >= facts.copy_count) config = std::move(reduced);
+      continue;
     }
-    kept.push_back(entry);
+    // After a restart, the new view makes the others ask for their blocks, at its new address.
+    ReplicaEntry& entry = *std::ranges::find(config.replicas, store, &ReplicaEntry::store);
+    const Epoch incarnation = facts.GetStore(store).incarnation;
+    if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
+      entry.incarnation = incarnation;
+      // That hides a rollback, so the replica stops being a joint witness.
+      entry = MakeOfflineEntry(entry);
+    }
   }
-  config.replicas = std::move(kept);
 }
 
 StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config,

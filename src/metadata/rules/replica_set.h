@@ -22,7 +22,14 @@ size_t CountServers(const SegmentFacts& facts, const SegmentConfig& config, Pred
   return servers.size();
 }
 
+// Returns whether a current replica of `config` may need a block of the replica on `id`.
+bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId id);
+
 bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config);
+
+// Returns the number of servers that are known to run a current replica of `config`. A replica
+// stays current on a silent server until a gateway reports that server.
+size_t CountRunningCopies(const SegmentFacts& facts, const SegmentConfig& config);
 
 // Returns whether `home` has the space for its whole copy. One that stopped halfway would hold
 // space that a second copy may need.
@@ -37,8 +44,9 @@ ReplicaEntry& JoinWriteSet(const SegmentFacts& facts, StoreId store, ReplicaStat
 // delayed stores.
 void AddReturnedSources(const SegmentFacts& facts, bool may_delay, SegmentConfig& config);
 
-// Drops the replicas that are no homes: a current one once every home is current, and any other
-// once the segment has all its copies. One that may hold the last intact copy of a block stays.
+// Drops the replicas that are no homes, while the others are as many running copies as the disk has
+// set. A current one stays until every home is current. One that may hold the last intact copy of
+// a block stays.
 void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config);
 
 // Returns the candidate for a spare or a substitute; 0 if there is none. It is an offline replica

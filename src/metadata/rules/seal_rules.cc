@@ -13,17 +13,6 @@ bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
 
-const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version) {
-  const ReplicaReport* source_replica = nullptr;
-  for (const ReplicaReport& report : evidence.reports) {
-    if (MeetsRequirement(report,
-                         source_replica == nullptr ? version : source_replica->progress.last)) {
-      source_replica = &report;
-    }
-  }
-  return source_replica;
-}
-
 const ReplicaReport* FindDeferredMerge(const SealEvidence& evidence) {
   const auto report = std::ranges::find_if(evidence.reports, &ReplicaReport::deferred_merge_source);
   return report == evidence.reports.end() ? nullptr : &*report;
@@ -79,6 +68,17 @@ const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store) {
   return nullptr;
 }
 
+const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version) {
+  const ReplicaReport* source_replica = nullptr;
+  for (const ReplicaReport& report : evidence.reports) {
+    if (MeetsRequirement(report,
+                         source_replica == nullptr ? version : source_replica->progress.last)) {
+      source_replica = &report;
+    }
+  }
+  return source_replica;
+}
+
 bool HasAllOlderData(const ReplicaProgress& progress) {
   return !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
 }
@@ -131,6 +131,8 @@ void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requir
       continue;
     }
     MarkCovered("metadata.damaged_tail");
+    if (const ReplicaReport* source = FindReport(evidence, step.source))
+      evidence.excluded_reports.push_back(*source);
     std::erase_if(evidence.reports,
                   [&](const ReplicaReport& report) { return report.store == step.source; });
   }

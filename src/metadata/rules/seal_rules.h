@@ -33,6 +33,8 @@ struct ReplicaReport {
 
 struct SealEvidence {
   std::vector<ReplicaReport> reports;
+  // Those that were removed from `reports` because of a damaged write.
+  std::vector<ReplicaReport> excluded_reports;
   // Set if the owner has been sealed too.
   std::optional<Version> owner_watermark;
 };
@@ -62,10 +64,15 @@ struct CatchUpStep {
   Kind kind = Kind::kReplay;
   // See pb::CatchUp::earlier_sources. Each store has its last version.
   std::vector<std::pair<StoreId, Version>> earlier_sources;
+  // See pb::CatchUp::run_start.
+  std::optional<Version> run_start;
 };
 
 // Null if `store` has not reported.
 const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store);
+
+// Returns the most advanced complete replica at `version` or above; null if there is none.
+const ReplicaReport* FindSourceReplica(const SealEvidence& evidence, Version version);
 
 // Returns false during a full copy.
 bool HasAllOlderData(const ReplicaProgress& progress);

@@ -87,6 +87,8 @@ struct SegmentFacts {
   bool has_owner = false;
   // An operator has accepted data loss for this change of generation.
   bool accepts_data_loss = false;
+  // The disk's setting. `homes` is shorter while the disk's ring lacks a server.
+  uint32_t copy_count = kMinCopyCount;
   Homes homes;
   // The stores that the leader has chosen after a RuleActions::candidate_request.
   absl::InlinedVector<StoreId, 2> candidates;
@@ -94,9 +96,8 @@ struct SegmentFacts {
   absl::InlinedVector<std::pair<StoreId, StoreFacts>, 4> stores;
   // The owner is not connected to the leader, so it may never contact a new member.
   bool is_owner_absent = false;
-  // The gateway of the config's owner has a new process. Set only if the config is covered.
-  bool has_owner_restarted = false;
-  // That owner has applied the config, and so has sent its unfinished writes to the write set.
+  // The config is covered, and its owner has applied it. So that owner has sent its unfinished
+  // writes to the spare.
   bool is_config_confirmed = false;
 
   const StoreFacts& GetStore(StoreId id) const {

@@ -95,7 +95,7 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config, RuleAction
   // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
   // longer close the gap if the spare failed.
   if (!config.HasMergingReplica()) {
-    config.copy_count = facts.homes.size();
+    config.copy_count = facts.copy_count;
     if (config.copy_count == kMinCopyCount) {
       AdjustTwoCopyReplicas(facts, config, actions);
     } else {

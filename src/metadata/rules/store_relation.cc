@@ -61,7 +61,8 @@ Epoch GetWitnessedEpoch(const GlobalState& state, const pb::RegisterServer& requ
 bool ProvesStateRollback(const GlobalState& state, const pb::RegisterServer& request) {
   return GetWitnessedEpoch(state, request) > state.epoch ||
          std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& store) {
-           return IsWitness(state, store) && !state.IsOnHistory(store.last_update());
+           return IsWitness(state, store) && !(state.IsOnHistory(store.last_update()) &&
+                                               state.IsOnHistory(store.host_last_update()));
          });
 }
 

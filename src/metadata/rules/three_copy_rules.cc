@@ -35,6 +35,7 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
   const size_t server_count = CountServers(facts, config, &ReplicaEntry::IsInWriteSet);
   if (server_count >= config.copy_count) return false;
   if (server_count < kMinCopyCount && config.has_owner) return true;
+  if (facts.homes.size() < config.copy_count) return true;
   return std::ranges::any_of(facts.homes, [&](StoreId home) {
     const StoreFacts& store = facts.GetStore(home);
     // The planner replaces a home that is down, but not one that only this segment cannot use.
@@ -42,6 +43,38 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
     return store.is_long_unreachable ||
            (store.is_long_down && (keeps_slot || server_count < kMinCopyCount));
   });
+}
+
+// Returns whether `store` is a substitute of the active config that has never been current.
+bool IsIncompleteSubstitute(const SegmentFacts& facts, StoreId store) {
+  const ReplicaEntry* entry = facts.segment.config.FindReplica(store);
+  return entry != nullptr && entry->state == ReplicaState::kSyncing && entry->is_new_replica &&
+         !facts.IsHome(store);
+}
+
+// Such a substitute does not rejoin, like a former spare. That would end the run which a merge
+// needs.
+void RetireBypassedSubstitutes(const SegmentFacts& facts, SegmentConfig& config) {
+  for (ReplicaEntry& entry : config.replicas) {
+    if (!entry.IsInWriteSet() && IsIncompleteSubstitute(facts, entry.store)) entry.incarnation = 0;
+  }
+}
+
+// Once a second home is back, the segment has one failure, which starts no copy.
+void DropUnneededSubstitute(const SegmentFacts& facts, SegmentConfig& config) {
+  const auto* substitute = std::ranges::find_if(config.replicas, [&](const ReplicaEntry& entry) {
+    return entry.state == ReplicaState::kSyncing && IsIncompleteSubstitute(facts, entry.store);
+  });
+  if (substitute == config.replicas.end() || CountRunningCopies(facts, config) < kMinCopyCount ||
+      MayHoldLastCopy(facts, config, substitute->store)) {
+    return;
+  }
+  SegmentConfig reduced = config;
+  reduced.replicas.erase(reduced.FindReplica(substitute->store));
+  // Beside a home that is catching up, DropSurplusReplicas drops it.
+  const bool has_absent_home =
+      CountServers(facts, reduced, &ReplicaEntry::IsInWriteSet) < config.copy_count;
+  if (has_absent_home && !NeedsSubstitute(facts, reduced)) config = std::move(reduced);
 }
 
 void AddSubstitute(const SegmentFacts& facts, SegmentConfig& config, RuleActions& actions) {
@@ -56,10 +89,12 @@ void AddSubstitute(const SegmentFacts& facts, SegmentConfig& config, RuleActions
 void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config,
                              RuleActions& actions) {
   ConvertSpares(config);
+  RetireBypassedSubstitutes(facts, config);
   const bool has_two_copies = HasTwoCurrentCopies(facts, config);
   AddThreeCopyHomes(facts, has_two_copies, config, actions);
   AddReturnedSources(facts, /*may_delay=*/has_two_copies, config);
   DropSurplusReplicas(facts, config);
+  DropUnneededSubstitute(facts, config);
   if (NeedsSubstitute(facts, config)) AddSubstitute(facts, config, actions);
 }
 

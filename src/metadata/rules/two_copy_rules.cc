@@ -159,8 +159,8 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
   const SegmentConfig& old_config = facts.segment.config;
   auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
   const bool has_unacknowledged_write = config.base > facts.segment.GetWatermark();
-  const bool was_interrupted =
-      facts.has_owner_restarted && (has_unacknowledged_write || !facts.is_config_confirmed);
+  // Also after a release or an exit, a write may have reached only one of the two replicas.
+  const bool was_interrupted = has_unacknowledged_write || !facts.is_config_confirmed;
   if (!facts.ChangesGeneration() || !old_config.has_owner ||
       (facts.segment.is_lease_free && !was_interrupted) || spare == config.replicas.end() ||
       std::ranges::count(config.generation_ends, old_config.generation, &Version::generation) ==
@@ -173,7 +173,7 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
                                std::max(report->progress.run_start, old_config.GetStartVersion());
   if (has_completed_write) return;
   config.is_covered = false;
-  // Such a restart may be orderly, so its copy starts only in a long outage.
+  // Such a change of owner may be orderly, so its copy starts only in a long outage.
   if (facts.segment.is_lease_free && !has_unacknowledged_write) return;
   if (!MayCopyToSpare(facts, config, spare->store)) return;
   MarkCovered("metadata.copy_after_takeover");

@@ -12,8 +12,9 @@ namespace petal {
 // AdjustReplicas for a two-copy segment. `config` must have no merging replica.
 void AdjustTwoCopyReplicas(const SegmentFacts& facts, SegmentConfig& config, RuleActions& actions);
 
-// An owner that failed before it completed a write with the spare may have left writes only on the
-// absent replica. The survivor then has the only copy of those blocks, so the spare copies at once.
+// An owner that ended before it completed a write with the spare may have left writes only on the
+// absent replica or only on the survivor. The survivor then has the only copy of those blocks, so
+// the spare stops covering and copies.
 void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evidence,
                             SegmentConfig& config);
 

@@ -180,7 +180,10 @@ std::optional<Requirement> ExcludeDamagedTails(const SegmentFacts& facts, SealEv
   for (const ReplicaReport& report : evidence.reports) {
     if (!HasOnlyDamagedCopy(evidence, watermark, report)) {
       intact.reports.push_back(report);
-    } else if (IsInEveryWriteSet(*config.FindReplica(report.store), report)) {
+      continue;
+    }
+    intact.excluded_reports.push_back(report);
+    if (IsInEveryWriteSet(*config.FindReplica(report.store), report)) {
       damaged.emplace_back(MakeWitness(facts, report, /*is_faulty=*/true)).bound.version =
           watermark;
     }

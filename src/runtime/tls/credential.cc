@@ -137,8 +137,10 @@ StatusOr<Credential> Credential::ParsePem(const std::string& text) {
 StatusOr<Credential> Credential::Issue(const std::string& role, const std::string& name,
                                        const std::vector<std::string>& hosts) const {
   PETAL_CHECK(IsAuthority());
+  // QEMU up to 7.2.21 and 10.0.6 refuses a critical key usage without keyEncipherment, which an
+  // elliptic curve key must not have.
   Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                           {NID_key_usage, "critical,digitalSignature"},
+                           {NID_key_usage, "digitalSignature"},
                            {NID_ext_key_usage, "serverAuth,clientAuth"},
                            {NID_authority_key_identifier, "keyid"}};
   std::vector<std::string> alternative_names;

@@ -39,13 +39,12 @@ constexpr Duration kFastFlushTime = 500us;
 constexpr int kMinFastFlushCount = 3;
 
 constexpr Duration kDiscardPollInterval = 500us;
+constexpr Duration kSizeRefreshInterval = 1s;
 
 bool IsSpaceError(int error) { return error == ENOSPC || error == EDQUOT; }
 
-// What RWF_DSYNC does.
-enum class SyncSupport { kUnreliable, kAddsFlush, kFast };
-
-enum class DiscardMethod { kNone, kPunchHole, kBlockDevice };
+using SyncSupport = DeviceFile::SyncSupport;
+using DiscardMethod = DeviceFile::DiscardMethod;
 
 // Blocks. Returns an errno, or 0.
 int DiscardRange(int descriptor, DiscardMethod method, uint64_t offset, uint64_t length) {
@@ -57,20 +56,35 @@ int DiscardRange(int descriptor, DiscardMethod method, uint64_t offset, uint64_t
   return result == 0 ? 0 : errno;
 }
 
+// Returns the size that the kernel has in memory, or 0. lseek would wait for the inode lock of a
+// block device, which a discard holds, and fstat for the server of a FUSE or network file system.
+uint64_t GetCachedSize(int descriptor, bool is_regular) {
+  uint64_t size = 0;
+  if (!is_regular) return ioctl(descriptor, BLKGETSIZE64, &size) == 0 ? size : 0;
+  struct statx attributes {};
+  const int result =
+      statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &attributes);
+  return result == 0 ? attributes.stx_size : 0;
+}
+
 class UringDevice final : public Device {
  public:
-  UringDevice(UringLoop& loop, std::string path, FileDescriptor file, uint64_t size,
-              bool is_in_memory, SyncSupport sync_support, DiscardMethod discard_method)
+  UringDevice(UringLoop& loop, DeviceFile file)
       : loop_(loop),
         ring_(loop.GetRing()),
-        path_(std::move(path)),
-        file_(std::move(file)),
-        size_(size),
-        is_in_memory_(is_in_memory),
-        sync_support_(sync_support),
-        discard_method_(discard_method),
-        discard_timer_(loop) {
+        path_(std::move(file.path)),
+        file_(std::move(file.descriptor)),
+        size_(file.size),
+        is_regular_(file.is_regular),
+        is_in_memory_(file.is_in_memory),
+        sync_support_(file.sync_support),
+        discard_method_(file.discard_method),
+        discard_timer_(loop),
+        refresh_timer_(loop),
+        refresh_(ring_, [this](int) { ScheduleRefresh(); }) {
     ring_.AddKernelWorkers(kMaxSubmittedCount);
+    // Such a file system may be remote.
+    if (sync_support_ == SyncSupport::kUnreliable) ScheduleRefresh();
   }
 
   ~UringDevice() override {
@@ -81,9 +95,12 @@ class UringDevice final : public Device {
   }
 
   uint64_t GetSize() const override {
-    const off_t size = lseek(file_.Get(), 0, SEEK_END);
-    if (size > 0) size_ = std::max(size_, static_cast<uint64_t>(size) / kBlockSize * kBlockSize);
+    size_ = std::max(size_, GetCachedSize(file_.Get(), is_regular_) / kBlockSize * kBlockSize);
     return size_;
+  }
+
+  bool HasPendingOperation() const override {
+    return requests_.GetUsedCount() != 0 || discard_result_.valid() || refresh_.IsPending();
   }
 
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
@@ -142,6 +159,14 @@ class UringDevice final : public Device {
       if (fast_flush_count_ == kMinFastFlushCount) sync_support_ = SyncSupport::kFast;
       on_done(status);
     };
+  }
+
+  // Has a kernel worker update the size that GetCachedSize returns.
+  void ScheduleRefresh() {
+    refresh_timer_.Start(kSizeRefreshInterval, [this] {
+      io_uring_prep_statx(refresh_.Start(), file_.Get(), "", AT_EMPTY_PATH, STATX_SIZE,
+                          &refreshed_attributes_);
+    });
   }
 
   void PollDiscard(StatusCallback on_done) {
@@ -245,12 +270,16 @@ class UringDevice final : public Device {
   FileDescriptor file_;
   // The device may be enlarged while it is open.
   mutable uint64_t size_;
+  bool is_regular_;
   bool is_in_memory_;
   SyncSupport sync_support_;
   int fast_flush_count_ = 0;
   DiscardMethod discard_method_;
   std::future<int> discard_result_;
   Timer discard_timer_;
+  Timer refresh_timer_;
+  struct statx refreshed_attributes_ {};
+  Operation refresh_;
   int flush_error_ = 0;
   ObjectPool<Request> requests_;
   // Those of `requests_` that exceed kMaxSubmittedCount.
@@ -332,19 +361,37 @@ int OpenAndLock(const std::string& path, int flags, FileDescriptor& file) {
   return errno == EWOULDBLOCK ? EBUSY : errno;
 }
 
+Status WaitForLock(const std::string& path, int flags, Duration timeout,
+                   const std::function<void()>& on_retry, FileDescriptor& file) {
+  const Time deadline = std::chrono::steady_clock::now() + timeout;
+  while (const int error = OpenAndLock(path, flags, file)) {
+    if (error != EBUSY || std::chrono::steady_clock::now() >= deadline) {
+      return MakeDeviceError("open", path, error);
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+    if (on_retry) on_retry();
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path,
                                                   bool is_sparse) {
-  FileDescriptor file;
-  const Time deadline = loop.GetTime() + kLockTimeout;
-  while (const int error = OpenAndLock(path, O_RDWR, file)) {
-    if (error != EBUSY || loop.GetTime() >= deadline) return MakeDeviceError("open", path, error);
-    std::this_thread::sleep_for(kLockRetryDelay);
-    // Drops this ring's references to a block device that was just closed, and with them O_EXCL.
-    loop.GetRing().SubmitAndReap(0);
-  }
+  // Drops this ring's references to a block device that was just closed, and with them O_EXCL.
+  const auto poll_ring = [&loop] { loop.GetRing().SubmitAndReap(0); };
+  PETAL_ASSIGN_OR_RETURN(DeviceFile file, OpenDeviceFile(path, is_sparse, poll_ring));
+  return MakeUringDevice(loop, std::move(file));
+}
 
+std::unique_ptr<Device> MakeUringDevice(UringLoop& loop, DeviceFile file) {
+  return std::make_unique<UringDevice>(loop, std::move(file));
+}
+
+StatusOr<DeviceFile> OpenDeviceFile(const std::string& path, bool is_sparse,
+                                    const std::function<void()>& on_retry) {
+  FileDescriptor file;
+  PETAL_RETURN_IF_ERROR(WaitForLock(path, O_RDWR, kLockTimeout, on_retry, file));
   struct stat attributes {};
   struct statfs file_system {};
   if (fstat(file.Get(), &attributes) != 0 || fstatfs(file.Get(), &file_system) != 0) {
@@ -360,22 +407,19 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   }
   // Otherwise reads make the next flush write the inode. Only the file's owner may set it.
   if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
-  return std::make_unique<UringDevice>(loop, path, std::move(file), size / kBlockSize * kBlockSize,
-                                       is_in_memory, DetectSyncSupport(attributes, file_system),
-                                       ChooseDiscardMethod(attributes, is_sparse));
+  return DeviceFile{path,
+                    std::move(file),
+                    size / kBlockSize * kBlockSize,
+                    is_regular,
+                    is_in_memory,
+                    DetectSyncSupport(attributes, file_system),
+                    ChooseDiscardMethod(attributes, is_sparse)};
 }
 
 Status WaitForDeviceLock(const std::string& path, Duration timeout) {
   FileDescriptor file;
-  const Time deadline = std::chrono::steady_clock::now() + timeout;
   // After a descriptor for writing is closed, udev would lock the device to probe it.
-  while (const int error = OpenAndLock(path, O_RDONLY | O_NONBLOCK, file)) {
-    if (error != EBUSY || std::chrono::steady_clock::now() >= deadline) {
-      return MakeDeviceError("open", path, error);
-    }
-    std::this_thread::sleep_for(kLockRetryDelay);
-  }
-  return absl::OkStatus();
+  return WaitForLock(path, O_RDONLY | O_NONBLOCK, timeout, nullptr, file);
 }
 
 Status CreateDeviceFile(const std::string& path, uint64_t size, bool is_sparse) {

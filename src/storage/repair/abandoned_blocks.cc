@@ -1,5 +1,7 @@
 #include "storage/repair/abandoned_blocks.h"
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "storage/repair/lost_records.h"
 #include "storage/repair/record_fetch.h"
@@ -10,9 +12,11 @@ namespace petal {
 namespace {
 
 // Fails if `store` keeps the data of a record that is damaged on `source`. The fetch has then made
-// the source restore it.
-Task<Status> VerifySource(LocalStore& store, RepairSource source, SegmentId segment,
-                          std::vector<BlockRange> ranges) {
+// the source restore it. Otherwise it returns the checksums of the source's data, ascending.
+Task<StatusOr<std::vector<uint32_t>>> VerifySource(LocalStore& store, RepairSource source,
+                                                   SegmentId segment,
+                                                   std::vector<BlockRange> ranges) {
+  std::vector<uint32_t> checksums;
   while (!ranges.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(
         const RecordBatch batch,
@@ -29,9 +33,13 @@ Task<Status> VerifySource(LocalStore& store, RepairSource source, SegmentId segm
       MarkCovered("repair.source_needs_replaced_block");
       co_return absl::UnavailableError("the source has yet to restore a replaced block");
     }
+    for (const BlockRecord& record : batch.records.records) {
+      if (record.kind == RecordKind::kData) checksums.push_back(record.checksum);
+    }
     ranges = ClipRanges(ranges, {batch.ranges.back().end, kSegmentBlockLimit});
   }
-  co_return absl::OkStatus();
+  std::ranges::sort(checksums);
+  co_return checksums;
 }
 
 }  // namespace
@@ -49,17 +57,19 @@ Task<Status> ReleaseAbandonedBlocks(Replica& replica) {
     if (entry.IsCurrent() && entry.store != replica.GetStore().GetId())
       sources.push_back({entry.store, replica.GetView().GetAddress(entry)});
   }
-  Status status = absl::UnavailableError("no other replica is current");
+  StatusOr<std::vector<uint32_t>> checksums = absl::UnavailableError("no other replica is current");
   for (const RepairSource& source : sources) {
-    status = co_await VerifySource(replica.GetStore(), source, segment, ranges);
-    if (status.ok()) break;
+    checksums = co_await VerifySource(replica.GetStore(), source, segment, ranges);
+    if (checksums.ok()) break;
   }
-  PETAL_CO_RETURN_IF_ERROR(status);
+  PETAL_CO_RETURN_IF_ERROR(checksums.status());
   // A trim of a paged index adds its ranges one leaf at a time.
   if (blocks.ListReplacedRanges(segment, run_start) != kept_ranges)
     co_return absl::AbortedError("the replaced blocks have changed");
   MarkCovered("repair.abandoned_blocks_released");
-  blocks.ReleaseReplacedBlocks(segment, run_start);
+  blocks.ReleaseReplacedBlocks(segment, run_start, *checksums);
+  if (!blocks.ListReplacedRanges(segment, run_start).empty())
+    co_return absl::UnavailableError("the sync has yet to copy the data of replaced blocks");
   co_return absl::OkStatus();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "storage/repair/gap_closing.h"
 #include "storage/repair/sync.h"
 #include "storage/replica/change_log.h"
 
@@ -114,11 +115,7 @@ Task<Status> DeferredMerge::MergeNextBatch() {
   }
   reverts_.CancelAll();
   replica_.UpdateReport();
-  ReplicaProgress progress = replica_.GetProgress();
-  progress.gap.reset();
-  replica_.GetStore().GetBlocks().SetProgress(replica_.GetId(), progress);
-  // A failed store keeps the gap.
-  co_return replica_.GetStore().GetBlocks().GetHealth();
+  co_return co_await CloseReplicaGap(replica_);
 }
 
 Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {

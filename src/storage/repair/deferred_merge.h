@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "storage/repair/merger.h"
-#include "storage/replica/range_set.h"
 
 namespace petal {
 
@@ -22,6 +22,8 @@ class DeferredMerge {
   // The leader treats abandoned blocks as damage, because an offline replica may have their only
   // copy.
   bool HasAbandonedBlocks() const { return !abandoned_.IsEmpty(); }
+  // Returns whether `blocks` have one in any layer, as of the last AdmitRead.
+  bool HasAbandonedBlocks(BlockRange blocks) const { return abandoned_.Overlaps(blocks); }
   void ReportAbandonedBlocks(pb::ServerHeartbeat::Store& heartbeat) const;
 
   // Copies the next blocks within the repair budget. Closes the replica's gap if none is left.

@@ -88,13 +88,9 @@ Task<StatusOr<bool>> RebuildLostRecords(LocalStore& store, RepairSource source, 
     }
     ranges = ClipRanges(ranges, {witness.ranges.back().end, kSegmentBlockLimit});
   }
-  std::vector<BlockRecord> former = std::exchange(damaged, {});
-  std::erase_if(former, [](const BlockRecord& record) { return record.kind == RecordKind::kLost; });
-  const auto get_key = [](const BlockRecord& record) {
-    return std::pair(record.block, record.layer);
-  };
-  std::ranges::set_union(former, result.unreadable, std::back_inserter(damaged), {}, get_key,
-                         get_key);
+  std::erase_if(damaged,
+                [](const BlockRecord& record) { return record.kind == RecordKind::kLost; });
+  damaged = UniteRecords(damaged, result.unreadable);
   co_return result.has_unproven_record;
 }
 

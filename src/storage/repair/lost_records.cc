@@ -1,6 +1,7 @@
 #include "storage/repair/lost_records.h"
 
 #include <algorithm>
+#include <set>
 
 #include "blockstore/index/layer_groups.h"
 #include "blockstore/version_bound.h"
@@ -37,6 +38,13 @@ Version FindLastWrite(const RecordBatch& replica, VisibleBlock key) {
   return FindLastChange(replica, key, /*counts_repairs=*/false);
 }
 
+// Returns null if no run contains `block`.
+const ZeroRun* FindZeroRun(const RecordBatch& replica, uint64_t block) {
+  const auto run = std::ranges::partition_point(
+      replica.zero_runs, [block](const ZeroRun& each) { return each.blocks.end <= block; });
+  return run != replica.zero_runs.end() && run->blocks.begin <= block ? &*run : nullptr;
+}
+
 // Returns nothing if `replica` has no record for `key`, not even a tombstone.
 std::optional<BlockRecord> FindVisibleRecord(const RecordBatch& replica, VisibleBlock key) {
   std::optional<BlockRecord> visible;
@@ -44,10 +52,8 @@ std::optional<BlockRecord> FindVisibleRecord(const RecordBatch& replica, Visible
        std::ranges::equal_range(replica.records.records, key.block, {}, &BlockRecord::block)) {
     if (record.layer <= key.layer) visible = record;
   }
-  const auto run = std::ranges::partition_point(
-      replica.zero_runs, [key](const ZeroRun& each) { return each.blocks.end <= key.block; });
-  if (!visible && run != replica.zero_runs.end() && key.IsWithin(run->blocks) &&
-      run->layer <= key.layer)
+  const ZeroRun* run = FindZeroRun(replica, key.block);
+  if (!visible && run != nullptr && run->layer <= key.layer)
     return BlockRecord{key.block, 0, RecordKind::kZero};
   return visible;
 }
@@ -159,6 +165,71 @@ bool RepeatsRecord(const BlockRecord& copy, const BlockRecord& lower) {
   return copy.kind == kind && copy.checksum == lower.checksum;
 }
 
+// Returns the first layers of the groups within `layers` in which `block` of either replica may
+// differ from the group below, ascending.
+std::set<Layer> ListChangedGroups(const RecordBatch& target, const RecordBatch& witness,
+                                  const LayerSet& live_layers, uint64_t block, LayerRange layers) {
+  std::set<Layer> groups;
+  const auto add_group = [&](BlockRange blocks, Layer layer) {
+    if (layer >= layers.begin && layer < layers.end && VisibleBlock{block}.IsWithin(blocks))
+      groups.insert(GetLayerGroup(live_layers, layer).begin);
+  };
+  if (layers.begin >= layers.end) return groups;
+  for (const BlockRecord& record :
+       std::ranges::equal_range(witness.records.records, block, {}, &BlockRecord::block))
+    add_group({block, block + 1}, record.layer);
+  if (const ZeroRun* run = FindZeroRun(witness, block)) add_group(run->blocks, run->layer);
+  for (const RecordBatch* replica : {&target, &witness}) {
+    for (const Change& change : replica->changes) add_group(change.blocks, change.layer);
+  }
+  return groups;
+}
+
+// Resolves the kLost records of one replica, in ascending order.
+struct LostRecordResolver {
+  // `is_implied` if `target` lacks `lost`, for which the kLost record below it stands.
+  void ResolveRecord(BlockRecord lost, bool is_implied);
+
+  const RecordBatch& target;
+  const RecordBatch& witness;
+  const SegmentConfig& config;
+  const UnprovenContent unproven_content;
+  const LayerSet live_layers = target.layers.Intersect(witness.layers);
+  ResolvedRecords result;
+};
+
+void LostRecordResolver::ResolveRecord(BlockRecord lost, bool is_implied) {
+  std::vector<BlockRecord>& resolved = result.records;
+  const VisibleBlock key = GetVisibleBlock(lost, live_layers);
+  const bool is_lowest = resolved.empty() || resolved.back().block != key.block;
+  if (is_lowest && IsProvablyAbsent(target, key)) return;
+
+  Version write_bound = FindWriteBound(target, key);
+  if (const Version witness_bound = FindWriteBound(witness, key);
+      witness_bound < write_bound && write_bound <= ClipToHistory(config, witness.progress.last)) {
+    write_bound = witness_bound;
+    lost.checksum = EncodeVersionBound(write_bound);
+  }
+  BlockRecord copy = CopyVisibleRecord(witness, key);
+  if (copy.kind == RecordKind::kLost ||
+      !HasContent(witness, config, key, write_bound, target.progress.last)) {
+    const bool is_unproven = MayHaveContent(target, witness, config, key, write_bound);
+    if (!is_unproven || unproven_content == UnprovenContent::kReject) {
+      if (is_implied && !is_lowest && !is_unproven && RepeatsRecord(lost, resolved.back())) return;
+      resolved.push_back(lost);
+      if (is_unproven) result.unproven.push_back(lost);
+      return;
+    }
+  }
+  // A replica with a gap keeps every tombstone, because lower layers may arrive later.
+  const bool is_redundant = is_lowest
+                                ? copy.kind == RecordKind::kZero && target.progress.IsComplete()
+                                : copy.layer < GetLayerGroup(live_layers, lost.layer).begin &&
+                                      RepeatsRecord(copy, resolved.back());
+  copy.layer = std::max(copy.layer, lost.layer);
+  if (!is_redundant) resolved.push_back(copy);
+}
+
 }  // namespace
 
 std::vector<BlockRange> ListLostBlocks(std::span<const BlockRecord> records) {
@@ -184,50 +255,30 @@ void ApplyHistoryToLostRecords(RecordBatch& batch) {
 
 ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
                                    const SegmentConfig& config, UnprovenContent unproven_content) {
-  const LayerSet live_layers = target.layers.Intersect(witness.layers);
+  LostRecordResolver resolver{target, witness, config, unproven_content};
+  const LayerSet& live_layers = resolver.live_layers;
   const std::vector<BlockRecord>& records = target.records.records;
-  ResolvedRecords result;
-  std::vector<BlockRecord>& resolved = result.records;
   for (auto record = records.begin(); record != records.end(); ++record) {
     const VisibleBlock key = GetVisibleBlock(*record, live_layers);
     const auto contains_block = [key](BlockRange blocks) { return key.IsWithin(blocks); };
     if (record->kind != RecordKind::kLost || std::ranges::none_of(witness.ranges, contains_block)) {
-      resolved.push_back(*record);
+      resolver.result.records.push_back(*record);
       continue;
     }
-    const auto next = std::next(record);
-    const bool is_hidden =
-        next != records.end() && next->block == key.block && next->layer <= key.layer;
-    const bool is_lowest = resolved.empty() || resolved.back().block != key.block;
-    if (is_hidden || (is_lowest && IsProvablyAbsent(target, key))) continue;
-
-    BlockRecord lost = *record;
-    Version write_bound = FindWriteBound(target, key);
-    if (const Version witness_bound = FindWriteBound(witness, key);
-        witness_bound < write_bound &&
-        write_bound <= ClipToHistory(config, witness.progress.last)) {
-      write_bound = witness_bound;
-      lost.checksum = EncodeVersionBound(write_bound);
+    LayerRange higher_layers{.begin = key.layer + 1};
+    if (const auto next = std::next(record); next != records.end() && next->block == key.block) {
+      if (next->layer <= key.layer) continue;
+      higher_layers.end = GetLayerGroup(live_layers, next->layer).begin;
     }
-    BlockRecord copy = CopyVisibleRecord(witness, key);
-    if (copy.kind == RecordKind::kLost ||
-        !HasContent(witness, config, key, write_bound, target.progress.last)) {
-      const bool is_unproven = MayHaveContent(target, witness, config, key, write_bound);
-      if (!is_unproven || unproven_content == UnprovenContent::kReject) {
-        resolved.push_back(lost);
-        if (is_unproven) result.unproven.push_back(lost);
-        continue;
-      }
+    resolver.ResolveRecord(*record, /*is_implied=*/false);
+    // The leaf of a replica with a gap may have lacked these layers.
+    for (const Layer layer :
+         ListChangedGroups(target, witness, live_layers, key.block, higher_layers)) {
+      resolver.ResolveRecord({key.block, layer, RecordKind::kLost, record->checksum},
+                             /*is_implied=*/true);
     }
-    // A replica with a gap keeps every tombstone, because lower layers may arrive later.
-    const bool is_redundant = is_lowest
-                                  ? copy.kind == RecordKind::kZero && target.progress.IsComplete()
-                                  : copy.layer < GetLayerGroup(live_layers, record->layer).begin &&
-                                        RepeatsRecord(copy, resolved.back());
-    copy.layer = std::max(copy.layer, record->layer);
-    if (!is_redundant) resolved.push_back(copy);
   }
-  return result;
+  return std::move(resolver.result);
 }
 
 }  // namespace petal

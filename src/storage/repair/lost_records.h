@@ -29,6 +29,7 @@ struct ResolvedRecords {
 // Returns the records of `target`, with each kLost one replaced by the content of `witness` if that
 // is provably the same. Data appears as a kDamaged record with its checksum. A record that stays
 // kLost changes only if the witness lowers its version bound. Both batches need their history.
+// A kLost record stands for all layer groups up to its block's next record, and may be split.
 ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
                                    const SegmentConfig& config, UnprovenContent unproven_content);
 

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
+#include "storage/repair/gap_closing.h"
 #include "storage/repair/merged_runs.h"
 #include "storage/repair/record_transfer.h"
 
@@ -99,8 +100,7 @@ Task<Status> Merger::Merge(Version target, std::vector<EarlierSource> earlier_so
   PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
                             co_await ListUnmergedBlocks(std::move(plan.ranges)));
   PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(OmitSyncedBlocks(std::move(ranges))));
-  UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
-  co_return absl::OkStatus();
+  co_return co_await CloseReplicaGap(replica_);
 }
 
 StatusOr<OutdatedBlocks> Merger::FindAbandonedBlocks(Version from, Version target) const {

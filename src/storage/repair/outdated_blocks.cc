@@ -19,10 +19,12 @@ void OutdatedBlocks::RemoveBlocks(BlockRange blocks, Layer layer, const LayerSet
     entry->second.Remove(blocks);
     entry = entry->second.IsEmpty() ? blocks_.erase(entry) : std::next(entry);
   }
-  if (std::ranges::any_of(blocks_,
-                          [&](const auto& entry) { return entry.second.Overlaps(blocks); })) {
-    hidden_blocks_[layer].Add(blocks);
-  }
+  if (Overlaps(blocks)) hidden_blocks_[layer].Add(blocks);
+}
+
+bool OutdatedBlocks::Overlaps(BlockRange blocks) const {
+  return std::ranges::any_of(blocks_,
+                             [&](const auto& entry) { return entry.second.Overlaps(blocks); });
 }
 
 void OutdatedBlocks::ApplyLayers(const LayerSet& live_layers) {

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "protocol/replica_progress.h"
-#include "storage/replica/range_set.h"
 
 namespace petal {
 
@@ -19,6 +19,8 @@ class OutdatedBlocks {
   void ApplyLayers(const LayerSet& live_layers);
 
   bool IsEmpty() const { return blocks_.empty(); }
+  // Returns whether any layer may have an outdated record within `blocks`.
+  bool Overlaps(BlockRange blocks) const;
   // Returns whether `layer` may see an outdated record within `blocks`.
   bool IsVisible(BlockRange blocks, Layer layer, const LayerSet& live_layers) const;
   // Ascending and disjoint.

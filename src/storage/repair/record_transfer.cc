@@ -142,6 +142,16 @@ void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombsto
   }
 }
 
+std::vector<BlockRecord> UniteRecords(std::span<const BlockRecord> records,
+                                      std::span<const BlockRecord> additions) {
+  const auto get_key = [](const BlockRecord& record) {
+    return std::pair(record.block, record.layer);
+  };
+  std::vector<BlockRecord> united;
+  std::ranges::set_union(records, additions, std::back_inserter(united), {}, get_key, get_key);
+  return united;
+}
+
 std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records) {
   std::vector<BlockRecord> damaged;
   for (const BlockRecord& record : records.records) {

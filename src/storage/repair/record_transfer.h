@@ -35,6 +35,10 @@ bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
 void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
                  uint64_t max_record_count, std::vector<BlockRange>& ranges);
 
+// Returns `records`, and those of `additions` whose block and layer it lacks. All three ascend.
+std::vector<BlockRecord> UniteRecords(std::span<const BlockRecord> records,
+                                      std::span<const BlockRecord> additions);
+
 // Returns the kDamaged and kLost records.
 std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records);
 

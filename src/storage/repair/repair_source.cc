@@ -6,7 +6,6 @@
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
-#include "storage/scrub/block_repairer.h"
 
 namespace petal {
 namespace {
@@ -180,13 +179,8 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   if (!records.ok()) co_return responder.Send(records.status());
   budget.RecordTransfer(RepairBudget::Direction::kRead, urgency, records->records.size(),
                         loop.GetTime() - start_time);
-  if (Replica* source = store.FindReplica(segment)) {
-    // Peers ask for known damage again and again.
-    const BlockRepairer* block_repairer = source->FindBlockRepairer();
-    if (block_repairer == nullptr || !block_repairer->HasDamage())
-      store.GetStatistics().checksum_error_count += records->checksum_error_count;
+  if (Replica* source = store.FindReplica(segment))
     source->RecordDamage(ListDamagedRecords(*records));
-  }
   EncodeRecords(*std::move(records), message);
   responder.Send(std::move(response));
 }

@@ -20,6 +20,9 @@ constexpr Duration kOwnerPollInterval = 1ms;
 // and waits for a commit after this many.
 constexpr uint64_t kMaxOverlaidRecordCount = 1024;
 constexpr uint64_t kMaxOverlaidRecordsPerCommit = 16 * kMaxOverlaidRecordCount;
+// An install frees replaced blocks only after it has stored their data again, so twice this many
+// must fit in the smallest reserve for overwrites.
+constexpr uint64_t kMaxRevertedRecordCount = 16;
 
 }  // namespace
 
@@ -150,7 +153,7 @@ Task<Status> Repairer::CopyTrims(std::vector<BlockRange> ranges) {
       return !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
                          1);
     });
-    std::erase_if(records, [](const BlockRecord& each) { return each.kind != RecordKind::kZero; });
+    std::erase_if(records, [](const BlockRecord& each) { return !IsTrim(each.kind); });
     if (!batch.replacements.empty()) {
       MarkCovered("repair.trims_first");
       PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch));
@@ -189,8 +192,9 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, ui
   const auto first = std::ranges::lower_bound(records, next_block, {}, &BlockRecord::block);
   uint64_t record_count = records.end() - first;
   BlockRange blocks{next_block, kSegmentBlockLimit};
-  if (const uint64_t size = budget.GetTransferSize(kWrite, urgency, record_count);
-      record_count > 2 * size) {
+  uint64_t size = budget.GetTransferSize(kWrite, urgency, record_count);
+  if (store_.GetBlocks().NeedsKeptBlocks()) size = std::min(size, kMaxRevertedRecordCount);
+  if (record_count > 2 * size) {
     record_count = size;
     blocks.end = first[static_cast<ptrdiff_t>(size) - 1].block + 1;
   }
@@ -217,12 +221,7 @@ void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& 
       tombstones.push_back({block, layer, RecordKind::kZero});
     }
   }
-  const auto get_key = [](const BlockRecord& record) {
-    return std::pair(record.block, record.layer);
-  };
-  std::vector<BlockRecord> combined;
-  std::ranges::set_union(records, tombstones, std::back_inserter(combined), {}, get_key, get_key);
-  records = std::move(combined);
+  records = UniteRecords(records, tombstones);
 }
 
 Status Repairer::CheckPosition(const InstallBatch& batch, Version position) const {

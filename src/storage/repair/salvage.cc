@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/coverage.h"
+#include "storage/repair/gap_closing.h"
 #include "storage/repair/lost_record_repair.h"
 #include "storage/repair/repairer.h"
 #include "storage/repair/salvage_plan.h"
@@ -142,20 +143,16 @@ Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> s
 // Restores the damaged records of `replica` within `blocks` that a source has intact.
 Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sources,
                            UnprovenContent unproven_content, RangeSet blocks) {
-  while (!blocks.IsEmpty()) {
-    std::vector<BlockRange> ranges =
-        blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
-    PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
-                              co_await FindDamagedRecords(replica, ranges));
+  const auto restore = [&](std::vector<BlockRecord>& damaged) -> Task<Status> {
     for (const RepairSource& source : sources.subspan(1)) {
       if (damaged.empty()) break;
       const StatusOr<bool> is_inconclusive = co_await RestoreFromSource(
           replica.GetStore(), source, replica.GetId(), unproven_content, damaged);
       PETAL_CO_RETURN_IF_ERROR(is_inconclusive.status());
     }
-    for (const BlockRange range : ranges) blocks.Remove(range);
-  }
-  co_return absl::OkStatus();
+    co_return absl::OkStatus();
+  };
+  co_return co_await VisitDamagedRecords(replica, std::move(blocks), restore);
 }
 
 }  // namespace
@@ -175,6 +172,8 @@ Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
   }
   PETAL_CO_RETURN_IF_ERROR(co_await RestoreBlocks(replica, sources, UnprovenContent::kReject,
                                                   std::move(plan.duplicated_blocks)));
+  // The recovered config closes the gap.
+  PETAL_CO_RETURN_IF_ERROR(co_await RestoreFromReplacedBlocks(replica));
   for (int attempt = 0; attempt < kReadRetryCount; ++attempt) {
     RangeSet damaged;
     for (const BlockRange blocks :

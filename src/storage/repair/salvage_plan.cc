@@ -12,10 +12,22 @@
 namespace petal {
 namespace {
 
+// A checksum, or one of these. All kLost records count as one content.
+using ContentId = uint64_t;
+constexpr ContentId kWhiteoutId = uint64_t{1} << 32;
+constexpr ContentId kLostId = kWhiteoutId + 1;
+
+// Returns nothing for a tombstone.
+std::optional<ContentId> GetContentId(const BlockRecord& record) {
+  if (record.kind == RecordKind::kZero) return std::nullopt;
+  if (record.kind == RecordKind::kWhiteout) return kWhiteoutId;
+  return record.kind == RecordKind::kLost ? kLostId : record.checksum;
+}
+
 // What one replica knows of one block. Each layer stands for its group, of which it is the first.
 struct BlockState {
   // The checksum of each record; nothing for a tombstone.
-  std::map<Layer, std::optional<uint32_t>> records;
+  std::map<Layer, std::optional<ContentId>> records;
   // The last logged write or repair of each layer, and the last change that may be a salvage.
   std::map<Layer, Version> writes;
   Version salvage;
@@ -27,7 +39,7 @@ using StateMap = std::map<uint64_t, std::vector<BlockState>>;
 // One block of one replica, as one live layer sees it.
 struct Content {
   // Of the visible record, unless the block reads as zeros.
-  std::optional<uint32_t> checksum;
+  std::optional<ContentId> checksum;
   Layer record_layer = 0;
   // It has every write up to `min_version`, and none above `max_version`.
   Version min_version;
@@ -70,12 +82,8 @@ void AddReplica(const RecordBatch& replica, size_t index, const LayerSet& live_l
            [](BlockState& state, Layer group) { state.records[group] = std::nullopt; });
   }
   for (const BlockRecord& record : replica.records.records) {
-    update({record.block, record.block + 1}, record.layer, [&](BlockState& state, Layer group) {
-      // All kLost records count as one content.
-      const uint32_t checksum = record.kind == RecordKind::kLost ? 0 : record.checksum;
-      state.records[group] =
-          record.kind == RecordKind::kZero ? std::nullopt : std::optional(checksum);
-    });
+    update({record.block, record.block + 1}, record.layer,
+           [&](BlockState& state, Layer group) { state.records[group] = GetContentId(record); });
   }
   for (const Change& change : replica.changes) {
     update(change.blocks, change.layer, [&](BlockState& state, Layer group) {
@@ -164,7 +172,9 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
     if (!source) return std::nullopt;
     const Content& newest = contents[*source];
     is_outdated = is_outdated || contents.front().checksum != newest.checksum;
-    if (newest.checksum) {
+    // A later step stores the whiteouts of another replica.
+    if (newest.checksum &&
+        (newest.checksum != kWhiteoutId || contents.front().checksum == kWhiteoutId)) {
       trimmed_layer.reset();
     } else if (!trimmed_layer && contents.front().checksum) {
       trimmed_layer = layer;

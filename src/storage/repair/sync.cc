@@ -6,6 +6,7 @@
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
 #include "protocol/copy_count.h"
+#include "storage/repair/gap_closing.h"
 #include "storage/repair/merged_runs.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
@@ -13,7 +14,6 @@
 namespace petal {
 namespace {
 
-constexpr Duration kDamagePollInterval = 10ms;
 // Outlasts a pause or a false alarm, after which the leader drops the substitute again.
 constexpr Duration kSubstituteCopyDelay = 1s;
 
@@ -71,6 +71,9 @@ class DeltaCopier final : public SyncCopier {
     if (advances_cursor_) SetDeltaCursor(end);
   }
   Task<Status> CopyMissedBlocks();
+  // As ListMissed. If the change log of the source is too short, it changes to a current replica
+  // with a sufficient one.
+  Task<StatusOr<pb::MissedBlocks>> ChooseSource(Gap gap, Version run_start);
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
   Task<Status> UpdateCopiedBlocks();
   bool MayStoreDeltaCursor() const;
@@ -141,8 +144,11 @@ std::vector<Replacement> SyncCopier::ExcludeOwnRecords(
   std::vector<Replacement> parts;
   for (const Replacement& replacement : replacements) {
     BlockRange rest = replacement.blocks;
+    const RecordSet own_records{blocks.ListRecords(id, rest)};
+    // The copy omits their blocks, so it is not complete before their restoration.
+    replica_.RecordDamage(ListDamagedRecords(own_records));
     for (const Replacement& own :
-         ListOverlays(blocks.ListRecords(id, rest), blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
+         ListOverlays(own_records.records, blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
       if (rest.begin < own.blocks.begin) parts.push_back({{rest.begin, own.blocks.begin}});
       parts.push_back(
           {own.blocks, {.end = GetLayerGroup(blocks.GetLayers(id), own.layers.begin).begin}});
@@ -186,10 +192,25 @@ Task<Status> DeltaCopier::CloseGap() {
   PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
   FullCopier full_copier(replica_, source_, urgency_);
   PETAL_CO_RETURN_IF_ERROR(co_await full_copier.CopyRemainder());
-  // A seal may make a complete replica current, and drop the one with the last intact copy.
-  while (replica_.HasUnreportedDamage()) co_await Sleep(context_.node.loop, kDamagePollInterval);
-  UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
-  co_return absl::OkStatus();
+  co_return co_await CloseReplicaGap(replica_);
+}
+
+Task<StatusOr<pb::MissedBlocks>> DeltaCopier::ChooseSource(Gap gap, Version run_start) {
+  PETAL_CO_ASSIGN_OR_RETURN(pb::MissedBlocks missed,
+                            co_await ListMissed(gap, run_start, std::nullopt));
+  // The leader chooses the source of a catch-up, and a new replica copies everything anyway.
+  if (!missed.needs_full_copy() || urgency_ == RepairUrgency::kBlocking || gap.StartedEmpty())
+    co_return missed;
+  const RepairSource first_source = source_;
+  const std::vector<RepairSource> sources = ListCurrentReplicas(replica_.GetView());
+  for (const RepairSource& source : sources) {
+    if (source.store == first_source.store) continue;
+    source_ = source;
+    StatusOr<pb::MissedBlocks> other = co_await ListMissed(gap, run_start, std::nullopt);
+    if (other.ok() && !other->needs_full_copy()) co_return other;
+  }
+  source_ = first_source;
+  co_return missed;
 }
 
 // Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.
@@ -197,8 +218,7 @@ Task<Status> DeltaCopier::CopyMissedBlocks() {
   const Version run_start = replica_.GetProgress().run_start;
   const Gap gap = *replica_.GetProgress().gap;
   if (gap.watermark == run_start) co_return absl::OkStatus();
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
-                            co_await ListMissed(gap, run_start, std::nullopt));
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ChooseSource(gap, run_start));
 
   const Version from = Decode(missed.from());
   const bool is_log_trimmed = missed.needs_full_copy() || replica_.GetProgress().horizon > from;

@@ -6,6 +6,7 @@
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
+#include "storage/replica/clone_records.h"
 
 namespace petal {
 namespace {
@@ -23,8 +24,12 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
   const auto apply = [&] {
     BlockStore& store = replica.GetStore().GetBlocks();
     if (write.is_zero()) return store.Zero(replica.GetId(), stamp, blocks);
-    if (is_fill || content.data.size() != blocks.GetCount() * kBlockSize) {
-      MarkCovered(is_fill ? "repair.replay_fill" : "repair.replay_whiteout");
+    if (is_fill) {
+      MarkCovered("repair.replay_fill");
+      return StoreFill(store, replica.GetId(), stamp, blocks, content);
+    }
+    if (content.data.size() != blocks.GetCount() * kBlockSize) {
+      MarkCovered("repair.replay_whiteout");
       return store.WriteRecords(replica.GetId(), stamp, blocks, content);
     }
     return store.Write(replica.GetId(), stamp, blocks.begin, AsBytes(content.data));
@@ -61,6 +66,17 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
 }
 
 }  // namespace
+
+Task<Status> SkipAndReplayTail(Replica& replica, RepairSource source, Version run_start,
+                               Version target) {
+  if (replica.GetProgress().last >= run_start)
+    co_return absl::FailedPreconditionError("this replica has already reached run_start");
+  if (!replica.GetStore().GetBlocks().HasSpaceForReplica(replica.GetId()))
+    co_return absl::ResourceExhaustedError("the device has no space for another replica");
+  MarkCovered("repair.tail_copy");
+  replica.SkipTo(run_start);
+  co_return co_await ReplayTail(replica, std::move(source), target);
+}
 
 Task<Status> ReplayTail(Replica& replica, RepairSource source, Version target) {
   pb::Request request;

@@ -2,9 +2,23 @@
 
 #include <algorithm>
 
-#include "storage/replica/range_set.h"
+#include "protocol/range_set.h"
 
 namespace petal {
+namespace {
+
+// Appends `blocks` from `layer` up to the ascending `parts`, unless the last one has them.
+void AppendOverlay(BlockRange blocks, Layer layer, std::vector<Replacement>& parts) {
+  Replacement* last = parts.empty() ? nullptr : &parts.back();
+  if (last != nullptr && blocks.begin < last->blocks.end) return;
+  if (last != nullptr && blocks.begin == last->blocks.end && layer == last->layers.begin) {
+    last->blocks.end = blocks.end;
+  } else {
+    parts.push_back({blocks, {.begin = layer}});
+  }
+}
+
+}  // namespace
 
 void MergeRanges(std::vector<BlockRange>& ranges) {
   std::sort(ranges.begin(), ranges.end());
@@ -131,9 +145,8 @@ std::vector<Replacement> ListTrimmedParts(std::span<const Replacement> replaceme
       if (rest.blocks.begin < block) parts.push_back({{rest.blocks.begin, block}, rest.layers});
       rest.blocks.begin = block + 1;
       const bool is_highest = record + 1 == records.end() || (record + 1)->block != block;
-      if (is_highest && record->kind == RecordKind::kZero) {
-        parts.push_back({{block, block + 1}, {.begin = record->layer}});
-      }
+      if (is_highest && IsTrim(record->kind))
+        AppendOverlay({block, block + 1}, record->layer, parts);
     }
     if (rest.blocks.begin < rest.blocks.end) parts.push_back(rest);
   }
@@ -143,23 +156,14 @@ std::vector<Replacement> ListTrimmedParts(std::span<const Replacement> replaceme
 std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records,
                                       std::span<const ZeroRun> zero_runs) {
   std::vector<Replacement> parts;
-  const auto append = [&](BlockRange blocks, Layer layer) {
-    Replacement* last = parts.empty() ? nullptr : &parts.back();
-    if (last != nullptr && blocks.begin < last->blocks.end) return;
-    if (last != nullptr && blocks.begin == last->blocks.end && layer == last->layers.begin) {
-      last->blocks.end = blocks.end;
-    } else {
-      parts.push_back({blocks, {.begin = layer}});
-    }
-  };
   auto run = zero_runs.begin();
   for (const BlockRecord& record : records) {
     for (; run != zero_runs.end() && run->blocks.begin <= record.block; ++run) {
-      append(run->blocks, run->layer);
+      AppendOverlay(run->blocks, run->layer, parts);
     }
-    append({record.block, record.block + 1}, record.layer);
+    AppendOverlay({record.block, record.block + 1}, record.layer, parts);
   }
-  for (; run != zero_runs.end(); ++run) append(run->blocks, run->layer);
+  for (; run != zero_runs.end(); ++run) AppendOverlay(run->blocks, run->layer, parts);
   return parts;
 }
 

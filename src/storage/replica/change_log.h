@@ -48,6 +48,10 @@ struct Replacement {
 std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replacements,
                                             std::span<const Change> newer_writes);
 
+inline bool IsTrim(RecordKind kind) {
+  return kind == RecordKind::kZero || kind == RecordKind::kWhiteout;
+}
+
 // Returns the parts of `replacements` that lie above all data of the source's `records`.
 std::vector<Replacement> ListTrimmedParts(std::span<const Replacement> replacements,
                                           std::span<const BlockRecord> records);

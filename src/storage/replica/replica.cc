@@ -58,6 +58,12 @@ bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
   return blocks.GetLayers(id).head <= 1 && blocks.FindRecordBounds(id).highest_layer <= 1;
 }
 
+// Returns whether the answer to the read depends on records that request.layer does not see.
+bool ReadsLowerLayers(const IoRequest& request) {
+  return request.tag.operation == IoOperation::kPrepareFill ||
+         (request.flags & IoRequest::kChangesFlag) != 0;
+}
+
 Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp& stamp,
                   ByteSpan data) {
   const SegmentId id = request.tag.segment;
@@ -68,8 +74,8 @@ Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp&
     case IoOperation::kWhiteout:
       return store.WriteRecords(id, stamp, blocks, MakeWhiteouts(blocks, stamp.layer));
     case IoOperation::kFill: {
-      PETAL_ASSIGN_OR_RETURN(const RecordSet content, DecodeFill(id, blocks, data));
-      return store.WriteRecords(id, stamp, blocks, content);
+      PETAL_ASSIGN_OR_RETURN(RecordSet content, DecodeFill(id, blocks, data));
+      return StoreFill(store, id, stamp, blocks, std::move(content));
     }
     default:
       return store.Write(id, stamp, blocks.begin, data);
@@ -270,7 +276,9 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
       MarkFaulty();
       return IoResult::kRetry;
     }
-    if (is_read && merge_ != nullptr && !merge_->AdmitRead(request.blocks, request.layer)) {
+    if (is_read && merge_ != nullptr &&
+        (!merge_->AdmitRead(request.blocks, request.layer) ||
+         (ReadsLowerLayers(request) && merge_->HasAbandonedBlocks(request.blocks)))) {
       return IoResult::kRetry;
     }
   } else if (is_read) {
@@ -477,11 +485,14 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
     earlier.push_back({{replica.store(), replica.address()}, Decode(replica.last())});
   }
   Merger merger(*this, source, RepairUrgency::kBlocking);
-  Task<Status> catch_up = !salvaged.empty() ? SalvageBlocks(*this, salvaged, given_up_indexes)
-                          : request.has_owner_watermark() ? DeferMerge(request)
-                          : request.is_sync()             ? SyncUnderSeal(*this, source)
-                          : request.is_merge()            ? merger.Merge(target, earlier)
-                                                          : ReplayTail(*this, source, target);
+  Task<Status> catch_up =
+      !salvaged.empty()               ? SalvageBlocks(*this, salvaged, given_up_indexes)
+      : request.has_owner_watermark() ? DeferMerge(request)
+      : request.is_sync()             ? SyncUnderSeal(*this, source)
+      : request.is_merge()            ? merger.Merge(target, earlier)
+      : request.has_run_start()
+          ? SkipAndReplayTail(*this, source, Decode(request.run_start()), target)
+          : ReplayTail(*this, source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));

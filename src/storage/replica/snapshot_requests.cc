@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "storage/local_store.h"
+#include "storage/scrub/block_repairer.h"
+#include "storage/scrub/scrubber.h"
 
 namespace petal {
 
-std::string ListLayerChanges(const Replica& replica, const IoRequest& request, Layer base_layer) {
+std::optional<std::string> ListLayerChanges(Replica& replica, const IoRequest& request,
+                                            Layer base_layer) {
   const BlockStore& blocks = replica.GetStore().GetBlocks();
   if (base_layer == kEmptyPrefixQuery) {
     const BlockStore::RangeEnd prefix =
@@ -20,6 +23,13 @@ std::string ListLayerChanges(const Replica& replica, const IoRequest& request, L
   if (!blocks.GetLayers(replica.GetId()).IsLive(base_layer)) return payload;
   BlockStore::ChangedExtents changes =
       blocks.CompareLayers(replica.GetId(), base_layer, request.layer, request.blocks);
+  if (changes.lost_blocks.GetCount() != 0) {
+    // Each report of further damage repeats the search for all earlier damage.
+    replica.GetStore().GetScrubber().RepairLostLeaves();
+    replica.StartBlockRepair(changes.lost_blocks);
+    const BlockRepairer* repairer = replica.FindBlockRepairer();
+    if (repairer == nullptr || !repairer->HasDamage() || !repairer->IsLost()) return std::nullopt;
+  }
   changes.extents.push_back({{changes.end, changes.end}});
   for (const auto& extent : changes.extents) {
     payload += AsStringView(

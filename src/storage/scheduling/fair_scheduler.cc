@@ -21,6 +21,10 @@ constexpr double kHeavyDemandRatio = 8;
 constexpr double kHysteresisFactor = 0.25;
 // The limit of the guaranteed window on a slow device.
 constexpr double kMaxGuaranteedWindow = 16;
+// Up to that limit, the window is this many times what the light disks have at the device. Writes
+// need more, so that enough of them share each pair of commit blocks.
+constexpr double kReadWindowFactor = 2;
+constexpr double kWriteWindowFactor = 4;
 // On a faster one, the heavy disks may share what it completes in this time, each up to half.
 constexpr double kSharedQueueSeconds = 0.016;
 // On the target of a copy, the window is at least what the device completes in this time.
@@ -220,11 +224,14 @@ void FairScheduler::ClassifyFlows(Time now) {
 
   heavy_flow_count_ = light_unit_count_ = 0;
   double light_mean_unit_count = 0;
+  double window_factor = kReadWindowFactor;
   heavy_threshold_ = std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
   for (auto& [disk, flow] : flows_) {
     flow.is_heavy = flow.demand >= heavy_threshold_ * (flow.is_heavy ? kHysteresisFactor : 1);
     if (flow.is_heavy) {
       ++heavy_flow_count_;
+      if (flow.last_write_time != Time() && now - flow.last_write_time <= kActivityTimeout)
+        window_factor = kWriteWindowFactor;
     } else {
       light_unit_count_ += flow.dispatched_unit_count;
       light_mean_unit_count += flow.mean_unit_count;
@@ -236,7 +243,7 @@ void FairScheduler::ClassifyFlows(Time now) {
                  kMaxGuaranteedWindow, kMaxFastDeviceWindow);
   // A device that many disks keep busy cannot reach its idle latency, and needs its group commits.
   min_window_ = std::max(std::min<double>(kMaxGuaranteedWindow, heavy_flow_count_),
-                         std::min(max_window, 2 * light_mean_unit_count));
+                         std::min(max_window, window_factor * light_mean_unit_count));
   // Nor can the target of a copy, and a heavy disk must not pay for the delay that repair causes.
   if (load_.IsCopyTarget(now)) {
     min_window_ = std::max(

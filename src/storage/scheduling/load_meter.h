@@ -13,12 +13,14 @@ class LoadMeter {
   void BeginRequest(Time now, uint64_t byte_count) {
     Advance(now);
     outstanding_bytes_ += byte_count;
+    outstanding_block_count_ += CountBlocks(byte_count);
     ++outstanding_count_;
   }
 
   void EndRequest(Time now, uint64_t byte_count) {
     Advance(now);
     outstanding_bytes_ -= byte_count;
+    outstanding_block_count_ -= CountBlocks(byte_count);
     --outstanding_count_;
     completion_rate_ += 1 / kAveragingSeconds;
   }
@@ -61,6 +63,12 @@ class LoadMeter {
   double GetMeanCount(Time now) {
     Advance(now);
     return mean_count_;
+  }
+
+  // As GetMeanCount, in blocks. A request counts as at least one.
+  double GetMeanBlockCount(Time now) {
+    Advance(now);
+    return mean_block_count_;
   }
 
   // In requests a second.
@@ -112,11 +120,17 @@ class LoadMeter {
 
   static double ConvertToLoad(double mean_count) { return mean_count / (1 + mean_count); }
 
+  static uint64_t CountBlocks(uint64_t byte_count) {
+    return std::max<uint64_t>(1, byte_count / kBlockSize);
+  }
+
   void Advance(Time now) {
     if (now == time_) return;
     const double seconds = ToSeconds(now - time_);
     const double weight = std::min(1.0, seconds / kAveragingSeconds);
     mean_count_ += weight * (outstanding_count_ - mean_count_);
+    mean_block_count_ +=
+        weight * (static_cast<double>(outstanding_block_count_) - mean_block_count_);
     mean_queued_count_ += weight * (queued_count_ - mean_queued_count_);
     // Without this it would decay to a subnormal number, on which arithmetic is slow.
     if (queued_count_ == 0 && mean_queued_count_ < 1e-6) mean_queued_count_ = 0;
@@ -127,6 +141,8 @@ class LoadMeter {
   uint32_t outstanding_count_ = 0;
   int queued_count_ = 0;
   double mean_count_ = 0;
+  uint64_t outstanding_block_count_ = 0;
+  double mean_block_count_ = 0;
   double mean_queued_count_ = 0;
   double completion_rate_ = 0;
   Duration read_latency_{};

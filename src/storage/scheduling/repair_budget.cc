@@ -111,7 +111,7 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   if (urgency == RepairUrgency::kBlocking) co_return nullptr;
   Lane& lane = GetLane(urgency);
   const uint64_t window = GetWindow(urgency);
-  lane.turns.SetLimit(window == 0 ? 1
+  lane.turns.SetLimit(window == 0 ? GetFloorTurnCount()
                                   : window / GetWindowTransferSize(window, HasForegroundLoad()));
   Semaphore::Permit permit = co_await lane.turns.Acquire(GetPriority(urgency, is_covered));
   lane.priority_end = loop_.GetTime() + kLanePriorityTime;
@@ -140,18 +140,26 @@ Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
     co_await idle;
   }
   const Time now = loop_.GetTime();
-  const double queue_count =
-      GetFloorTransferSize(urgency, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
+  const double queue_count = std::min(GetFloorTransferSize(urgency, Direction::kRead) /
+                                          static_cast<double>(GetFloorTurnCount()),
+                                      kMaxTransferSize) /
+                             std::max(1.0, load_.GetMeanBlockCount(now));
   // Transfers ahead of the floor postpone the deadline, so that none is forced into a brief queue.
   const double lead_seconds = std::max(0.0, ToSeconds(copy_deadline_ - now));
   copy_deadline_ =
       now + ConvertWaitTime(lead_seconds + GetLatencySeconds() * queue_count / kMinRateFraction);
 }
 
+size_t RepairBudget::GetFloorTurnCount() {
+  const double record_count = kMinQueueFraction * load_.GetMeanBlockCount(loop_.GetTime());
+  return std::clamp<size_t>(static_cast<size_t>(record_count) / kMaxIdleTransferSize, 1,
+                            kMaxFetchCount);
+}
+
 double RepairBudget::GetFloorTransferSize(RepairUrgency urgency, Direction direction) {
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
   return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
-                   kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
+                   kMinQueueFraction * load_.GetMeanBlockCount(loop_.GetTime()),
                    IsRemirroring(urgency)
                        ? std::max(kMinRedundancyTransferSize, share_.GetTransferSize())
                        : 0});

@@ -39,12 +39,12 @@ constexpr bool IsRemirroring(RepairUrgency urgency) {
 // work has the device's RepairWindow. Other work, and all while that is closed, has a floor so that
 // it always finishes: one transfer at a time starts when the device is idle, or for re-mirroring
 // nearly idle or within its RepairShare, and is sized to delay the next request by about one normal
-// latency.
+// latency. Behind a queue of many megabytes, several transfers share that size.
 class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };
 
-  // On a device that is never idle, long copies amount to this fraction of the foreground requests.
+  // On a device that is never idle, long copies amount to this fraction of the foreground blocks.
   static constexpr double kMinRateFraction = 0.05;
 
   RepairBudget(EventLoop& loop, LoadMeter& load)
@@ -101,6 +101,8 @@ class RepairBudget {
   Time GetYieldEnd(RepairUrgency urgency);
   double GetLatencySeconds();
   Lane& GetLane(RepairUrgency urgency);
+  // Returns how many concurrent transfers share the floor's size, which can exceed that of a fetch.
+  size_t GetFloorTurnCount();
   double GetFloorTransferSize(RepairUrgency urgency, Direction direction);
   Task<> WaitUntilIdleOrOverdue(RepairUrgency urgency);
   Task<> FinishWrite(Semaphore::Permit turn, Future<Status> durable, RepairUrgency urgency,

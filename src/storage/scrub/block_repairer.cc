@@ -22,6 +22,8 @@ constexpr Duration kMaxLostRetryDelay = 60s;
 // Corruption on the way from a device may be transient, so a replica is asked this often.
 constexpr int kLostPassCount = 3;
 constexpr uint64_t kStepRecordCount = 256;
+// A lost leaf has a record for each block and snapshot, and none of them needs a read.
+constexpr uint64_t kMaxLostStepRecordCount = 16384;
 // Past this many ranges, blocks are remembered in aligned groups, which bounds the memory.
 constexpr size_t kMaxExactRangeCount = 4096;
 constexpr uint64_t kGroupBlockCount = 4096;
@@ -53,16 +55,6 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
-// An abandoned write may have replaced the last intact copy, on this store or on a replica that has
-// not synced since.
-Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
-                                       std::vector<BlockRecord>& damaged) {
-  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
-  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
-  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
-  co_return co_await RestoreBatch(store, segment, records, damaged);
-}
-
 Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& source,
                                     SegmentId segment, std::vector<BlockRecord>& damaged) {
   pb::Request request;
@@ -79,6 +71,34 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
 }
 
 }  // namespace
+
+void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
+                 std::vector<BlockRange>& ranges) {
+  std::vector<BlockRange> longer = ranges;
+  LimitRanges(blocks, segment, Tombstones::kHidingData, max_count, ranges);
+  const auto count_other_records = [&](std::span<const BlockRange> counted) {
+    uint64_t count = 0;
+    for (const BlockRange range : counted) {
+      count += std::ranges::count_if(
+          blocks.ListRecords(segment, range),
+          [](const BlockRecord& record) { return record.kind != RecordKind::kLost; });
+    }
+    return count;
+  };
+  if (longer == ranges || count_other_records(ranges) > max_count / 2) return;
+  for (uint64_t count = kMaxLostStepRecordCount; count > max_count; count /= 4) {
+    LimitRanges(blocks, segment, Tombstones::kHidingData, count, longer);
+    if (count_other_records(longer) <= max_count) return ranges.swap(longer);
+  }
+}
+
+Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  store.GetBlocks().ReadReplacedRecords(segment, damaged, read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet records, co_await read);
+  co_return co_await RestoreBatch(store, segment, records, damaged);
+}
 
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        UnprovenContent unproven_content,
@@ -247,8 +267,7 @@ Task<> BlockRepairer::Run() {
     is_in_pass_ = false;
     has_groups_ = has_groups_ && HasDamage();
     replica_.UpdateReport();
-    const Duration max_delay =
-        conclusive_pass_count_ >= kLostPassCount ? kMaxLostRetryDelay : kMaxRetryDelay;
+    const Duration max_delay = IsLost() ? kMaxLostRetryDelay : kMaxRetryDelay;
     if (HasDamage()) SchedulePass(std::clamp(2 * retry_delay_, kMinRetryDelay, max_delay));
   }
 }
@@ -261,7 +280,7 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   BlockStore& blocks = store.GetBlocks();
   PETAL_CO_RETURN_IF_ERROR(
       co_await LoadIndexPrefix(store.GetContext().node.loop, blocks, replica.GetId(), ranges));
-  LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData,
+  LimitToStep(blocks, replica.GetId(),
               budget.GetTransferSize(RepairBudget::Direction::kRead, kUrgency, kStepRecordCount),
               ranges);
   Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
@@ -270,11 +289,28 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   co_return ListDamagedRecords(result);
 }
 
+Task<Status> VisitDamagedRecords(const Replica& replica, RangeSet blocks, DamageVisitor visit) {
+  while (!blocks.IsEmpty()) {
+    std::vector<BlockRange> ranges =
+        blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
+    PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                              co_await FindDamagedRecords(replica, ranges));
+    PETAL_CO_RETURN_IF_ERROR(co_await visit(damaged));
+    for (const BlockRange range : ranges) blocks.Remove(range);
+  }
+  co_return absl::OkStatus();
+}
+
 Task<> BlockRepairer::VerifySuspectBlocks() {
-  std::vector<BlockRange> ranges = suspects_.ListRanges({0, kSegmentBlockLimit}, kStepRecordCount);
-  const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
-  for (const BlockRange range : ranges) suspects_.Remove(range);
-  if (records.ok()) replica_.RecordDamage(*records);
+  // All are verified before the next pass, which visits every damaged block again.
+  for (BlockRange rest{0, kSegmentBlockLimit}; suspects_.Overlaps(rest);) {
+    std::vector<BlockRange> ranges = suspects_.ListRanges(rest, kStepRecordCount);
+    const StatusOr<std::vector<BlockRecord>> records =
+        co_await FindDamagedRecords(replica_, ranges);
+    for (const BlockRange range : ranges) suspects_.Remove(range);
+    if (records.ok()) replica_.RecordDamage(*records);
+    rest.begin = ranges.back().end;
+  }
 }
 
 Task<> BlockRepairer::RunPass() {
@@ -314,13 +350,15 @@ Task<> BlockRepairer::RunPass() {
   unrestored_count_ = unrestored_count;
 }
 
+bool BlockRepairer::IsLost() const { return conclusive_pass_count_ >= kLostPassCount; }
+
 void BlockRepairer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
   if (!HasDamage()) return;
   is_reported_ = pass_count_ != 0;
   pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();
   *damage.mutable_segment() = Encode(replica_.GetId());
   damage.set_block_count(unrestored_count_);
-  damage.set_is_lost(conclusive_pass_count_ >= kLostPassCount);
+  damage.set_is_lost(IsLost());
   damage.set_is_unreadable(answered_pass_count_ >= kLostPassCount);
 }
 

@@ -1,20 +1,36 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <set>
 #include <span>
 #include <vector>
 
+#include "protocol/range_set.h"
 #include "storage/repair/lost_records.h"
 #include "storage/repair/record_fetch.h"
-#include "storage/replica/range_set.h"
 #include "storage/replica/replica.h"
 
 namespace petal {
 
+// Shortens `ranges` to `max_count` records, or to more if the further ones are lost. The index of
+// the first block must be resident.
+void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
+                 std::vector<BlockRange>& ranges);
+
 // Shortens `ranges` to one transfer, and returns its damaged records.
 Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
                                                             std::vector<BlockRange>& ranges);
+
+using DamageVisitor = absl::FunctionRef<Task<Status>(std::vector<BlockRecord>& damaged)>;
+// Calls `visit` with the damaged records of each transfer of `blocks`, until it fails.
+Task<Status> VisitDamagedRecords(const Replica& replica, RangeSet blocks, DamageVisitor visit);
+
+// Rewrites the `damaged` records whose data an abandoned write on `store` has replaced, and removes
+// them. That data may be the last intact copy.
+Task<Status> RestoreOwnReplacedRecords(LocalStore& store, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged);
 
 // Rewrites the `damaged` records that `source` has intact, and removes them. Returns whether the
 // source may have another one: it had a read error, or its content is unproven.
@@ -54,6 +70,8 @@ class BlockRepairer {
 
   void ReportDamage(pb::ServerHeartbeat::Store& heartbeat);
   bool HasDamage() const { return !damaged_.IsEmpty(); }
+  // Every other replica has answered several times that it lacks the damaged blocks.
+  bool IsLost() const;
   // There is damage for which no pass has ended, or that no heartbeat has reported since.
   bool HasUnreportedDamage() const { return HasDamage() && !is_reported_; }
 

@@ -11,8 +11,17 @@ namespace {
 
 // A very short scrub_period asks for continuous scrubbing, not for a deadline.
 constexpr Duration kMinOverdueTime = 10min;
+// Bounds the memory. Past it, a block may be counted again.
+constexpr size_t kMaxCountedBlockCount = 65536;
 
 }  // namespace
+
+void IntegrityReporter::RecordDamagedBlock(uint32_t location, uint32_t checksum) {
+  const uint64_t pass = properties_.GetScrubState().pass_count();
+  if (std::exchange(counted_pass_, pass) != pass || counted_blocks_.size() == kMaxCountedBlockCount)
+    counted_blocks_.clear();
+  if (counted_blocks_.emplace(location, checksum).second) ++statistics_.checksum_error_count;
+}
 
 void IntegrityReporter::UpdateErrorHistory() {
   pb::ChecksumErrorHistory& history = properties_.GetChecksumErrors();

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <utility>
+
 #include "storage/store_properties.h"
 #include "storage/store_statistics.h"
 
@@ -10,10 +14,11 @@ namespace petal {
 class IntegrityReporter {
  public:
   // The arguments must outlive this object.
-  IntegrityReporter(const Node& node, StoreProperties& properties,
-                    const StoreStatistics& statistics)
+  IntegrityReporter(const Node& node, StoreProperties& properties, StoreStatistics& statistics)
       : node_(node), properties_(properties), statistics_(statistics) {}
 
+  // The store's DamageHandler. A block counts once in each scrub pass, however often it is read.
+  void RecordDamagedBlock(uint32_t location, uint32_t checksum);
   void AddProblems(bool has_replicas, pb::ServerHeartbeat::Store& heartbeat);
 
  private:
@@ -21,7 +26,10 @@ class IntegrityReporter {
 
   const Node& node_;
   StoreProperties& properties_;
-  const StoreStatistics& statistics_;
+  StoreStatistics& statistics_;
+  // The location and checksum of the blocks that were counted in scrub pass `counted_pass_`.
+  absl::flat_hash_set<std::pair<uint32_t, uint32_t>> counted_blocks_;
+  uint64_t counted_pass_ = 0;
   // The parts of the counts in `statistics_` that are in the properties.
   uint64_t recorded_error_count_ = 0;
   uint64_t recorded_restored_count_ = 0;

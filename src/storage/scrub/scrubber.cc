@@ -25,6 +25,12 @@ constexpr Duration kSampleInterval = 1min;
 constexpr Duration kMetadataScrubInterval = 1min;
 // The least ratio of the interval to the duration of a background scrub of the metadata.
 constexpr int kMetadataScrubIdleFactor = 200;
+// Above this load, that scrub reads few blocks at a time. It ends before the budget has learned
+// how many a slow device can take.
+constexpr double kIdleLoad = 0.02;
+constexpr uint64_t kLoadedMetadataReadCount = 2;
+// The device time that is assumed for such a read.
+constexpr Duration kMetadataReadTime = 100us;
 // The store's properties have a size limit.
 constexpr int kMaxMismatchCount = 16;
 
@@ -65,31 +71,58 @@ Task<> Scrubber::VerifySampleBlock() {
   const StatusOr<RecordSet> result = co_await read;
   Replica* replica = FindMember(*segment);
   if (!result.ok() || replica == nullptr) co_return;
-  store_.GetStatistics().checksum_error_count += result->checksum_error_count;
   replica->RecordDamage(ListDamagedRecords(*result));
 }
 
 Task<> Scrubber::RunMetadataPasses() {
   const Duration min_interval =
       std::min(store_.GetContext().node.GetTiming().scrub_period, kMetadataScrubInterval);
-  Duration scrub_duration{};
+  Duration pause = min_interval;
   while (true) {
-    co_await Sleep(loop_, std::max(min_interval, scrub_duration * kMetadataScrubIdleFactor));
+    co_await Sleep(loop_, pause);
     const Time start_time = loop_.GetTime();
-    if (store_.GetId() != 0) co_await ScrubMetadata(start_time + kMetadataScrubInterval);
-    scrub_duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
+    if (store_.GetId() != 0) co_await RunMetadataPass(start_time + kMetadataScrubInterval);
+    const Duration duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
+    // Under load, a pass mostly waits for its budget and behind requests, which costs nothing.
+    const int64_t loaded_count = std::exchange(loaded_metadata_read_count_, 0);
+    const Duration cost =
+        loaded_count == 0 ? duration : std::min(duration, loaded_count * kMetadataReadTime);
+    pause = std::max(min_interval, cost * kMetadataScrubIdleFactor);
+    if (loaded_count != 0) pause -= std::min(pause, duration);
   }
 }
 
 Task<> Scrubber::ScrubMetadata(Time deadline) {
-  BlockStore& blocks = store_.GetBlocks();
-  blocks.StartMetadataScrub();
-  while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
-  for (const auto& [segment, range] : blocks.TakeLostRanges()) {
+  unpaced_end_time_ = deadline;
+  return RunMetadataPass(deadline);
+}
+
+Task<> Scrubber::GrantMetadataReads(std::function<void(uint64_t)> on_granted) {
+  if (loop_.GetTime() < unpaced_end_time_) co_return on_granted(kStepRecordCount);
+  const Semaphore::Permit turn =
+      co_await store_.GetRepairBudget().WaitForTurn(RepairUrgency::kBackground);
+  const bool is_idle = store_.GetLoadMeter().GetLoad(loop_.GetTime()) < kIdleLoad;
+  if (!is_idle) ++loaded_metadata_read_count_;
+  on_granted(is_idle ? kStepRecordCount : kLoadedMetadataReadCount);
+}
+
+void Scrubber::RepairLostLeaves() {
+  for (const auto& [segment, range] : store_.GetBlocks().TakeLostRanges()) {
     spdlog::warn("device {} has lost the index of blocks [{}, {}) of segment {}.{}",
                  store_.GetDevice().label, range.begin, range.end, segment.disk, segment.index);
     if (Replica* replica = FindMember(segment)) replica->StartBlockRepair(range);
   }
+}
+
+Task<> Scrubber::RunMetadataPass(Time deadline) {
+  BlockStore& blocks = store_.GetBlocks();
+  blocks.StartMetadataScrub([this] {
+    Future<uint64_t> block_count(loop_);
+    tasks_.Spawn(GrantMetadataReads(block_count.GetSetter()));
+    return block_count;
+  });
+  while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
+  RepairLostLeaves();
   const uint64_t error_count = blocks.GetMetadataErrorCount();
   if (error_count == reported_metadata_error_count_) co_return;
   spdlog::warn("device {} had damaged metadata, which is written again", store_.GetDevice().label);
@@ -149,7 +182,8 @@ Task<uint64_t> Scrubber::AdvancePass() {
   const SegmentId segment = replica->GetId();
   if (segment != Decode(state_.segment())) state_.clear_next_block();
   *state_.mutable_segment() = Encode(segment);
-  if (state_.next_block() == 0) is_equal_so_far_ = true;
+  const bool is_first_step = state_.next_block() == 0;
+  if (is_first_step) is_equal_so_far_ = true;
 
   const StatusOr<Step> result = co_await RunStep(segment, state_.next_block());
   const Step step = result.value_or(Step{.end_block = kSegmentBlockLimit});
@@ -161,7 +195,8 @@ Task<uint64_t> Scrubber::AdvancePass() {
     *state_.mutable_segment() = Encode(SegmentId{segment.disk, segment.index + 1});
     state_.clear_next_block();
   }
-  co_return std::max<uint64_t>(1, step.data_block_count);
+  // Only replicas and their data earn credit, so the other records cost none.
+  co_return std::max<uint64_t>(is_first_step ? 1 : 0, step.data_block_count);
 }
 
 void Scrubber::HandleRequest(const pb::ScrubCursor& request, Responder responder) {
@@ -174,7 +209,7 @@ void Scrubber::HandleRequest(const pb::ScrubCursor& request, Responder responder
 Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
   const SegmentId segment = Decode(request.segment());
   if (request.next_block() == 0 && loop_.GetTime() >= next_requested_metadata_scrub_time_) {
-    co_await ScrubMetadata(loop_.GetTime() + kMaxStepTime);
+    co_await RunMetadataPass(loop_.GetTime() + kMaxStepTime);
     // A long log is not read again for each replica.
     if (store_.GetBlocks().IsScrubbingMetadata())
       next_requested_metadata_scrub_time_ = loop_.GetTime() + kMetadataScrubInterval;
@@ -257,10 +292,11 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
     const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
     PETAL_CO_RETURN_IF_ERROR(co_await LoadIndexPrefix(loop_, blocks, segment, step.end_block));
     if (FindMember(segment) == nullptr) co_return absl::NotFoundError("the replica was dropped");
-    BlockRange range{step.end_block, kSegmentBlockLimit};
+    std::vector<BlockRange> ranges(1, {step.end_block, kSegmentBlockLimit});
     const uint64_t max_count =
         budget.GetTransferSize(kRead, kUrgency, kStepRecordCount - record_count);
-    range.end = blocks.FindRangeEnd(segment, range, Tombstones::kHidingData, max_count).end;
+    LimitToStep(blocks, segment, max_count, ranges);
+    const BlockRange range = ranges.front();
     const Time start_time = loop_.GetTime();
     Future<StatusOr<RecordSet>> read(loop_);
     blocks.ReadRecords(segment, {&range, 1}, Tombstones::kHidingData, read.GetSetter());
@@ -268,7 +304,7 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
     budget.RecordTransfer(kRead, kUrgency, result.records.size(), loop_.GetTime() - start_time);
 
     for (const BlockRecord& record : result.records) {
-      if (record.kind != RecordKind::kZero && record.kind != RecordKind::kLost)
+      if (record.kind == RecordKind::kData || record.kind == RecordKind::kDamaged)
         ++step.data_block_count;
       if (IsUnreadable(record.kind)) damaged.push_back(record);
     }
@@ -278,9 +314,6 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
            loop_.GetTime() < deadline);
   if (!damaged.empty()) MarkCovered("scrub.damaged");
   step.damaged_block_count = damaged.size();
-  // A lost leaf counts once, as damaged metadata.
-  store_.GetStatistics().checksum_error_count +=
-      std::ranges::count(damaged, RecordKind::kDamaged, &BlockRecord::kind);
   store_.GetStatistics().scrubbed_bytes += step.data_block_count * kBlockSize;
   co_return damaged;
 }

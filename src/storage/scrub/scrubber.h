@@ -18,8 +18,11 @@ class Scrubber {
   // Scrubs from the position in `request` for a short time, without pacing.
   void HandleRequest(const pb::ScrubCursor& request, Responder responder);
 
-  // Scrubs the store's own metadata. That continues in the background after `deadline`.
+  // Scrubs the store's own metadata, without a budget. That continues in the background after
+  // `deadline`.
   Task<> ScrubMetadata(Time deadline);
+  // Starts the repair of the index leaves that the store has found lost since the last call.
+  void RepairLostLeaves();
 
   // Of the present pass, from 0 to 1.
   double GetProgress() const;
@@ -36,6 +39,10 @@ class Scrubber {
 
   Task<> RunPasses();
   Task<> RunMetadataPasses();
+  // As ScrubMetadata, within the repair budget.
+  Task<> RunMetadataPass(Time deadline);
+  // Calls `on_granted` with the number of blocks that the scrub of the metadata may read next.
+  Task<> GrantMetadataReads(std::function<void(uint64_t)> on_granted);
   // Verifies one block in each minute without a step, to find a device that returns no data.
   Task<> RunSampleReads();
   Task<> VerifySampleBlock();
@@ -60,6 +67,10 @@ class Scrubber {
   uint64_t reported_metadata_error_count_ = 0;
   // A request starts no scrub of the metadata before this time.
   Time next_requested_metadata_scrub_time_;
+  // Until this time, that scrub has no budget.
+  Time unpaced_end_time_;
+  // Its reads under load since the last background pass.
+  int64_t loaded_metadata_read_count_ = 0;
   TaskScope tasks_;
 };
 

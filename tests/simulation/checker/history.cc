@@ -24,11 +24,13 @@ std::string GetSnapshotName(const pb::AdminRequest::CreateSnapshot& request) {
 
 History::Timestamp History::TakeTimestamp() {
   // A metadata recovery leaves writes unresolved too, because it may have hidden a snapshot.
-  return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"],
+  return {++tick_,
+          simulation_.GetElapsedTime(),
+          GetCoverageCounts()["client.overtake"],
           GetCoverageCounts()["client.unresolved_write"] +
               GetCoverageCounts()["simulator.metadata_recovery"],
-          GetCoverageCounts()["client.read_refused"] +
-              GetCoverageCounts()["client.read_during_unlink"]};
+          GetCoverageCounts()["client.read_refused"],
+          GetCoverageCounts()["client.read_during_unlink"]};
 }
 
 std::string History::GetOriginalName(const std::string& export_name) const {
@@ -113,6 +115,9 @@ void History::BeginAdminRequest(const pb::AdminRequest& request) {
   if (!request.create_disk().parent().empty()) {
     clones_.emplace_back(request.create_disk().name(),
                          GetOriginalName(request.create_disk().parent()));
+  }
+  if (request.has_flatten_disk()) {
+    flatten_ticks_.emplace(GetOriginalName(request.flatten_disk().name()), now.tick);
   }
   if (request.has_rename_disk()) {
     original_names_[request.rename_disk().new_name()] =

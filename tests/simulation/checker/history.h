@@ -69,9 +69,10 @@ class History {
     uint64_t overtake_count = std::numeric_limits<uint64_t>::max();
     // How often a former owner has found that a replica lacks its write, or has missed its outcome.
     uint64_t unresolved_write_count = 0;
-    // How often every current replica has refused a read of any gateway, or a read has stopped
-    // waiting for a segment of its parent, which no write touches.
+    // How often every current replica has refused a read of any gateway.
     uint64_t refused_read_count = 0;
+    // How often a read has stopped waiting for a segment of its parent, which no write touches.
+    uint64_t unlinked_read_count = 0;
   };
 
   struct Session {
@@ -113,6 +114,8 @@ class History {
 
   // In history_check.cc.
   OperationMap ListBlockOperations() const;
+  // Returns whether a flatten of `export_name`'s disk or of an ancestor began before `tick`.
+  bool MayLoseAncestor(const std::string& export_name, uint64_t tick) const;
   void AddParentReads(OperationMap& operations) const;
   void AlignGroupCuts(OperationMap& operations) const;
   Status AddSnapshotReads(const std::string& name, OperationMap& operations,
@@ -128,6 +131,8 @@ class History {
   std::map<std::string, Snapshot> snapshots_;
   // Each clone with its parent snapshot, in the order of creation. A flatten changes no content.
   std::vector<std::pair<std::string, std::string>> clones_;
+  // For each disk, when its first flatten was requested.
+  std::map<std::string, uint64_t> flatten_ticks_;
   std::map<std::string, std::string> original_names_;
   // For the original name of a restored disk, the one before.
   std::map<std::string, std::string> names_before_restore_;

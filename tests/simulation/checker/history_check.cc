@@ -59,7 +59,10 @@ History::OperationMap History::ListBlockOperations() const {
     for (const auto& [block_index, observation] : request.observations) {
       BlockOperation& read = operations[{export_name, block_index}].emplace_back(common);
       read.observations = {observation};
-      read.may_be_refused_read = request.begin.refused_read_count != request.end.refused_read_count;
+      read.may_be_refused_read =
+          request.begin.refused_read_count != request.end.refused_read_count ||
+          (request.begin.unlinked_read_count != request.end.unlinked_read_count &&
+           MayLoseAncestor(export_name, request.end.tick));
     }
     if (!request.parameters.IsMutation() || request.result == StatusCode::kResourceExhausted ||
         snapshots_.contains(export_name)) {
@@ -76,6 +79,17 @@ History::OperationMap History::ListBlockOperations() const {
     }
   }
   return operations;
+}
+
+bool History::MayLoseAncestor(const std::string& export_name, uint64_t tick) const {
+  const std::string disk = export_name.substr(0, export_name.find('@'));
+  const auto flatten = flatten_ticks_.find(disk);
+  if (flatten != flatten_ticks_.end() && flatten->second < tick) return true;
+  const auto restore = names_before_restore_.find(disk);
+  if (restore != names_before_restore_.end()) return MayLoseAncestor(restore->second, tick);
+  return std::ranges::any_of(clones_, [&](const auto& clone) {
+    return clone.first == disk && MayLoseAncestor(clone.second, tick);
+  });
 }
 
 // Adds a read of no bytes of the parent for each block that a request of a clone has touched.

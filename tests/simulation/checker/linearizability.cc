@@ -150,9 +150,12 @@ std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
     }
     return std::nullopt;
   };
-  // The search without overtaking has far fewer orders to try.
-  return find_violation(/*allows_overtaking=*/false) ? find_violation(/*allows_overtaking=*/true)
-                                                     : std::nullopt;
+  // The search without overtaking has far fewer orders to try, but its `seen_contents` would lack
+  // those of the other orders.
+  const bool collects_contents = std::ranges::any_of(
+      operations, [](const BlockOperation& operation) { return operation.seen_contents; });
+  if (!collects_contents && !find_violation(/*allows_overtaking=*/false)) return std::nullopt;
+  return find_violation(/*allows_overtaking=*/true);
 }
 
 }  // namespace petal

@@ -29,10 +29,12 @@ BackupSession& BackupCommand::StartSession(const std::string& disk) {
   Crash(CrashKind::kKill);
   process_.Restart();
   result_.reset();
+  interruption_ = absl::OkStatus();
   const BackupOptions options{
       .gateway = {.cluster = cluster_.GetConfig().cluster,
                   .name = fmt::format("export-{:08x}", simulation_.GetEventCount())},
-      .timeout = 24h};
+      .timeout = timeout_,
+      .check_interruption = [this] { return interruption_; }};
   return process_.Emplace<BackupSession>(process_, process_.GetNetwork(), options, disk);
 }
 

@@ -18,6 +18,12 @@ class BackupCommand {
   // Of the last export.
   void StartImport(const std::string& disk);
 
+  // For the commands that start later.
+  void SetTimeout(Duration timeout) { timeout_ = timeout; }
+  // As SIGTERM.
+  void Interrupt() { interruption_ = absl::CancelledError("interrupted by a signal"); }
+  SimulatedProcess& GetProcess() { return process_; }
+
   bool IsFinished() const { return result_.has_value(); }
   // Runs the simulation.
   Status WaitForResult();
@@ -31,6 +37,8 @@ class BackupCommand {
 
   Simulation& simulation_;
   const SimulatedCluster& cluster_;
+  Duration timeout_ = 24h;
+  Status interruption_;
   std::string increment_;
   std::optional<Status> result_;
   SimulatedProcess process_;

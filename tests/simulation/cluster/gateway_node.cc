@@ -25,12 +25,15 @@ GatewayNode::Instance::~Instance() {
 
 void GatewayNode::Launch() {
   SimulatedProcess& process = GetProcess();
-  ClientOptions options{.cluster = GetClusterOptions(),
-                        .name = GetRegisteredName(),
-                        .instance_id = process.GetRandom() | 1,
-                        .watermark_store = watermarks_,
-                        .earlier_watermarks = watermarks_->LoadArrays(),
-                        .uri_template = "nbd://" + GetName() + "/{}"};
+  ClientOptions options{
+      .cluster = GetClusterOptions(),
+      .name = GetRegisteredName(),
+      .instance_id = process.GetRandom() | 1,
+      .watermark_store = watermarks_,
+      .earlier_watermarks = watermarks_->LoadArrays(),
+      .earlier_update = last_update_,
+      .save_update_position = [this](const UpdatePosition& position) { last_update_ = position; },
+      .uri_template = "nbd://" + GetName() + "/{}"};
   // A real gateway cannot always prove that its predecessors have exited.
   if (proves_exits_.value_or(process.GetRandom() % 2 == 0)) {
     options.exited_instance_ids = exited_instance_ids_;

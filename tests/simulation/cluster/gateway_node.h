@@ -74,7 +74,10 @@ class GatewayNode final : public SimulatedNode {
   };
 
   void Launch() override;
-  void ClearHostMemory() override { watermarks_->RemoveAllArrays(); }
+  void ClearHostMemory() override {
+    watermarks_->RemoveAllArrays();
+    last_update_ = {};
+  }
   // Returns the later pending writes that replace the 4 KiB write `id`; none for another length.
   std::vector<RequestId> ListOverwrites(RequestId id) const;
   StatusCallback BindCompletion(RequestId id);
@@ -91,6 +94,7 @@ class GatewayNode final : public SimulatedNode {
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
   std::optional<bool> proves_exits_;
+  UpdatePosition last_update_;
   std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
       std::make_shared<SimulatedWatermarkStore>();
   const std::shared_ptr<ServerAddressCache> known_servers_ = std::make_shared<ServerAddressCache>();

@@ -22,7 +22,8 @@ void MetadataNode::Launch() {
                             {.cluster = GetClusterOptions(),
                              .address = GetAddress(),
                              .log = GetConfig().log,
-                             .get_unix_time_ms = [&process] { return process.GetUnixTimeMs(); }});
+                             .get_unix_time_ms = [&process] { return process.GetUnixTimeMs(); },
+                             .change_witness = storage_.GetChangeWitness()});
   if (!server.ok()) return ReportStartError(server.status());
   server_ = process.Emplace<std::shared_ptr<MetadataServer>>(*std::move(server));
 }

@@ -20,8 +20,10 @@ Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
   SimulatedProcess& process = node.GetProcess();
   process.Restart();
   paxos::Storage& open_storage = process.Adopt(node.GetStorage().Open(process));
-  const MetadataOptions member{.cluster = cluster.GetConfig().cluster,
-                               .address = node.GetAddress()};
+  MetadataOptions member{.cluster = cluster.GetConfig().cluster,
+                         .address = node.GetAddress(),
+                         .change_witness = node.GetStorage().GetChangeWitness()};
+  member.cluster.max_feature_level = node.GetMaxFeatureLevel();
   std::optional<Status> result;
   process.Emplace<TaskScope>().Spawn(
       StoreResult(RecoverMetadata(process, process.GetNetwork(), open_storage, member, options),

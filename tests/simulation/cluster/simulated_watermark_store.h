@@ -16,13 +16,25 @@ class SimulatedWatermarkStore final : public WatermarkStore {
       array = {std::make_unique<StoredWatermark[]>(segment_count), segment_count};
     return array.entries;
   }
-  void RemoveArray(uint64_t instance, DiskId disk) override { arrays_.erase({instance, disk}); }
+  std::vector<Version> RemoveArray(uint64_t instance, DiskId disk) override {
+    const auto array = arrays_.find({instance, disk});
+    if (array == arrays_.end() || array->second.entries.use_count() != 1) return {};
+    const Array removed = arrays_.extract(array).mapped();
+    return ListDurableVersions({removed.entries.get(), removed.size});
+  }
+  std::vector<ArrayInfo> ListArrays() override {
+    std::vector<ArrayInfo> arrays;
+    arrays.reserve(arrays_.size());
+    for (const auto& [key, array] : arrays_) arrays.push_back({key.first, key.second, array.size});
+    return arrays;
+  }
   void RemoveAllArrays() { arrays_.clear(); }
   StoredWatermark& GetFirstEntry() { return arrays_.begin()->second.entries[0]; }
 
   std::vector<pb::EarlierWatermarks> LoadArrays() const {
     std::vector<pb::EarlierWatermarks> reports;
     for (const auto& [key, array] : arrays_) {
+      if (IsRetained(key.second)) continue;
       pb::EarlierWatermarks report;
       report.set_instance(key.first);
       EncodeWatermarks(key.second, {array.entries.get(), array.size}, /*is_final=*/true,
@@ -35,7 +47,7 @@ class SimulatedWatermarkStore final : public WatermarkStore {
  private:
   struct Array {
     WatermarkArray entries;
-    size_t size = 0;
+    uint32_t size = 0;
   };
 
   std::map<std::pair<uint64_t, DiskId>, Array> arrays_;

@@ -86,6 +86,7 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
   ClosableDevice* const closable_layer = device.get();
   BlockStoreOptions store_options = GetConfig().block_store;
   store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
+  store_options.defers_background_work = true;
   auto store = co_await BlockStore::Open(process, *device, store_options);
   if (absl::IsNotFound(store.status())) {
     store = co_await BlockStore::Format(process, *device, store_options);
@@ -96,7 +97,8 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
   }
   open_stores_[label] = store->get();
   UpdateStores();
-  co_return StorageDevice{label, *std::move(store), std::move(device), closable_layer};
+  HostCounter* const host_update = &host_counters_[(*store)->GetUuid() + " update"];
+  co_return StorageDevice{label, *std::move(store), std::move(device), closable_layer, host_update};
 }
 
 DeviceInventory StorageNode::ListDevices() {

@@ -240,7 +240,10 @@ bool SimulatedDrive::ExecuteDiscard(uint64_t id, const Operation& operation) {
 
 bool SimulatedDrive::ExecuteFlush(uint64_t id, const Operation& operation) {
   ++counters_.flush_count;
-  if (random_.DrawChance(options_.flush_error_probability)) return false;
+  if (random_.DrawChance(options_.flush_error_probability)) {
+    if (options_.error_code == StatusCode::kResourceExhausted) cache_.clear();
+    return false;
+  }
   PersistWrites([&](const CachedWrite& write) {
     return write.operation_id < id &&
            !std::ranges::binary_search(operation.concurrent_ids, write.operation_id);

@@ -31,7 +31,7 @@ struct DriveOptions {
   double read_error_probability = 0;
   bool reads_zeros = false;
   double write_error_probability = 0;  // A failed write may still change the data.
-  double flush_error_probability = 0;
+  double flush_error_probability = 0;  // With ResourceExhausted, it discards the cached writes.
   StatusCode error_code = StatusCode::kInternal;
   double lost_write_probability = 0;         // Reports success and changes nothing.
   double misdirected_write_probability = 0;  // Reports success and writes at a random offset.

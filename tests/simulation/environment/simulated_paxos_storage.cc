@@ -46,7 +46,7 @@ class SimulatedPaxosStorage::OpenStorage final : public paxos::Storage {
 };
 
 std::unique_ptr<paxos::Storage> SimulatedPaxosStorage::Open(EventLoop& loop) {
-  return paxos::AddCommitWitness(std::make_unique<OpenStorage>(*this, loop), witness_);
+  return paxos::AddCommitWitness(std::make_unique<OpenStorage>(*this, loop), witness_, history_);
 }
 
 }  // namespace petal

@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "metadata/change_witness.h"
 #include "paxos/witnessed_storage.h"
 #include "runtime/event_loop.h"
 
@@ -29,7 +30,13 @@ class SimulatedPaxosStorage {
   void RestoreImage(paxos::StorageImage image) { image_ = std::move(image); }
   void Wipe() { RestoreImage({}); }
   // As after a reboot, nothing vouches for the image at the next Open.
-  void ClearHostMemory() { witness_ = std::make_shared<paxos::CommitWitness>(); }
+  void ClearHostMemory() {
+    witness_ = std::make_shared<paxos::CommitWitness>();
+    history_ = std::make_shared<paxos::HistoryWitness>();
+    change_witness_ = std::make_shared<ChangeWitness>();
+  }
+  // It shares the host memory of this storage.
+  std::shared_ptr<ChangeWitness> GetChangeWitness() const { return change_witness_; }
 
   uint64_t GetCommitCount() const { return commit_count_; }
 
@@ -38,6 +45,8 @@ class SimulatedPaxosStorage {
 
   paxos::StorageImage image_;
   std::shared_ptr<paxos::CommitWitness> witness_ = std::make_shared<paxos::CommitWitness>();
+  std::shared_ptr<paxos::HistoryWitness> history_ = std::make_shared<paxos::HistoryWitness>();
+  std::shared_ptr<ChangeWitness> change_witness_ = std::make_shared<ChangeWitness>();
   Duration min_latency_ = 200us;
   Duration max_latency_ = 2ms;
   uint64_t commit_count_ = 0;

@@ -65,6 +65,8 @@ class SimulatedProcess final : public EventLoop {
   // As SIGSTOP and SIGCONT: events are held, while the host accepts connections and receives data.
   void Pause() { is_paused_ = is_running_; }
   void Resume();
+  // Makes the clock omit `duration`, for which the process must have been paused.
+  void DelayClock(Duration duration) { clock_offset_ -= duration; }
 
   bool IsRunning() const { return is_running_; }
   bool IsPaused() const { return is_paused_; }

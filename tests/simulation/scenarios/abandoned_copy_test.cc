@@ -51,5 +51,11 @@ TEST_F(AbandonedCopyTest, LeaderRemovesOnlyTheObjectsOfKilledCommands) {
   ASSERT_OK(ReadDisk(0, "disk@backup"));
 }
 
+TEST_F(AbandonedCopyTest, LeaderRemovesTheObjectsOfACommandWhoseHostHasLostPower) {
+  command_.Crash(CrashKind::kPowerLoss);
+  simulation_.RunFor(40s);
+  EXPECT_EQ(CountAttachments(), (std::map<std::string, int>{{"disk", 1}, {"backup", 1}}));
+}
+
 }  // namespace
 }  // namespace petal

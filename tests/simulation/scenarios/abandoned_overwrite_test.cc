@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "protocol/io_messages.h"
+#include "simulation/scenarios/frame_editor.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -110,8 +112,7 @@ class AbandonedOverwriteDuringUpgradeTest : public MirrorScenario {
       : MirrorScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 };
 
-TEST_F(AbandonedOverwriteDuringUpgradeTest, KnownBugBlockIsLostDuringAnUpgrade) {
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+TEST_F(AbandonedOverwriteDuringUpgradeTest, BlockIsRestored) {
   CorruptFirstBlock(*right_);
   ASSERT_OK(WriteToOneReplica(*left_, *right_));
   left_->PowerOff();
@@ -122,33 +123,42 @@ TEST_F(AbandonedOverwriteDuringUpgradeTest, KnownBugBlockIsLostDuringAnUpgrade) 
   ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize, kStripeSize}));
   left_->Start();
   simulation_.RunFor(10s);
-  const Status status = RunRequest(kReadFirstBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+  ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
-using AdoptedWriteTest = MirrorScenarioWithServers<4>;
+// The parameter is whether the owner changes, so that the merge ends under the seal.
+class MergedOverwriteTest : public MirrorScenarioWithServers<3>,
+                            public testing::WithParamInterface<bool> {};
 
-// A new owner keeps an unacknowledged write that only the survivor has, and serves before the spare
-// has copied it.
-TEST_F(AdoptedWriteTest, KnownBugDamageBeforeTheSecondCopyLosesTheBlock) {
-  constexpr uint64_t kOffset = kDiskSize - kStripeSize - kBlockSize;
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
-  right_->Kill();
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_) network_.BlockLink(GetGateway(0).GetName(), node.GetName());
-  }
-  ASSERT_FALSE(RunRequest({RequestKind::kWrite, kOffset}, 10ms).ok());
+INSTANTIATE_TEST_SUITE_P(Sealed, MergedOverwriteTest, testing::Bool());
+
+TEST_P(MergedOverwriteTest, BlockIsRestoredFromTheReplacedData) {
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  left_->PowerOff();
   CrashOwner();
   for (const StorageNode& node : cluster_.GetStorageNodes())
-    network_.SetLinkLatency(node.GetName(), left_->GetName(), 20ms);
+    network_.SetLinkLatency(node.GetName(), right_->GetName(), 50ms);
   GetGateway(0).Start();
-  simulation_.RunFor(1s);
-  ASSERT_OK(RunRequest({RequestKind::kRead, kOffset}, 100ms));
-  CorruptBlock(*left_, /*write=*/2, kOffset);
+  // The spare copies the damaged record.
+  ASSERT_OK(cluster_.WaitForMark("repair.damaged_source"));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 2 * kStripeSize}));
+  StorageNode& spare = *FindReplica("syncing");
+  right_->Kill();
+  if (GetParam()) {
+    GetGateway(0).Kill();
+    GetGateway(0).Start();
+  }
+  // After a restart, the spare asks for the damaged block only under the next config.
+  spare.Kill();
+  spare.Start();
+  simulation_.RunFor(3s);
+  left_->Start();
+  ASSERT_OK(WaitForState(*left_, "current"));
+  EXPECT_TRUE(HasReached("repair.merge_with_abandoned_write"));
+  EXPECT_EQ(HasReached("repair.merge_deferred"), !GetParam());
   right_->Start();
-  simulation_.RunFor(70s);
-  const Status status = RunRequest({RequestKind::kRead, kOffset});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+  ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
 // Two servers whose drives have little more free space than the reserve for overwrites.
@@ -156,13 +166,25 @@ class FullDeviceOverwriteTest : public MirrorScenario {
  protected:
   static constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kDiskSize};
 
-  FullDeviceOverwriteTest() : MirrorScenario({.storage_count = 2, .drive_size = 8 * kMiB}) {}
+  explicit FullDeviceOverwriteTest(FeatureLevel level = kMaxFeatureLevel)
+      : MirrorScenario(
+            {.storage_count = 2, .drive_size = 8 * kMiB, .cluster = {.max_feature_level = level}}) {
+  }
 
   void CreateOtherDisk() {
     ASSERT_OK(cluster_.CallAdmin(
         "create_disk", fmt::format("name: 'other' slot_count: 2 size_bytes: {}", kDiskSize)));
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-1'"));
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
+  }
+
+  // Only left_ gets a trim of the whole disk, and the next owner continues without it.
+  void AbandonTrim() {
+    ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, kDiskSize}));
+    left_->Pause();
+    CrashOwner();
+    GetGateway(0).Start();
+    ASSERT_OK(WaitForState(*left_, "offline"));
   }
 
   // Takes space as repair does.
@@ -198,6 +220,23 @@ TEST_F(FullDeviceOverwriteTest, ConcurrentOverwritesDoNotWaitForEachOther) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(FullDeviceOverwriteTest, KnownBugOverwritesOfOlderGatewaysWaitForEachOther) {
+  ASSERT_NO_FATAL_FAILURE(CreateOtherDisk());
+  ASSERT_NO_FATAL_FAILURE(FillStores(100));
+  network_.SetLinkLatency("gateway-0", left_->GetName(), 2ms);
+  network_.SetLinkLatency("gateway-1", right_->GetName(), 2ms);
+  // A gateway of 0.5.0 never sets kOutOfOrderFlag.
+  EditFrames(network_, FrameType::kIoRequest, [](const std::string&, std::string& frame) {
+    auto request = LoadStruct<IoRequest>(GetFrameBody(frame));
+    request.flags &= ~IoRequest::kOutOfOrderFlag;
+    frame.replace(sizeof(FrameHeader), sizeof(request), AsStringView(GetStructBytes(request)));
+  });
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("other", kOverwrite));
+  const Status status = RunRequest(kOverwrite, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  EXPECT_TRUE(HasReached("blockstore.waiting_for_kept_blocks"));
+}
+
 TEST_F(FullDeviceOverwriteTest, KnownBugOverwriteWaitsForADeadGateway) {
   ASSERT_NO_FATAL_FAILURE(CreateOtherDisk());
   ASSERT_NO_FATAL_FAILURE(FillStores(100));
@@ -210,25 +249,55 @@ TEST_F(FullDeviceOverwriteTest, KnownBugOverwriteWaitsForADeadGateway) {
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "other", kOverwrite));
 }
 
-TEST_F(FullDeviceOverwriteTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
+class RevertedTrimLevelTest : public FullDeviceOverwriteTest,
+                              public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  RevertedTrimLevelTest() : FullDeviceOverwriteTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, RevertedTrimLevelTest,
+                         testing::Values(kFeatureLevelV06, kMaxFeatureLevel));
+
+TEST_P(RevertedTrimLevelTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
   ASSERT_NO_FATAL_FAILURE(FillStores(85));
   // The sync runs out of space before it reaches the last block of each segment.
   for (const uint64_t end : {kDiskSize - kStripeSize, kDiskSize})
     CorruptBlock(*right_, /*write=*/1, end - kBlockSize);
-  ASSERT_OK(WriteToOneReplica(*left_, *right_, {RequestKind::kWriteZeroes, 0, kDiskSize}));
-  left_->Pause();
-  CrashOwner();
-  GetGateway(0).Start();
-  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_NO_FATAL_FAILURE(AbandonTrim());
   ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize}));
   left_->Start();
   ASSERT_OK(WaitForState(*left_, "current"));
-  EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
-  EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  // At a later level, each install frees the space that the next one needs.
+  if (GetParam() == kFeatureLevelV06) {
+    EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
+    EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  }
   ASSERT_OK(ReadDisk());
   right_->Kill();
   ASSERT_OK(ReadDisk());
 }
+
+class RevertedTrimTest : public FullDeviceOverwriteTest,
+                         public testing::WithParamInterface<uint64_t> {
+ protected:
+  uint64_t CountKeptBlocks() { return left_->GetStores().front()->GetKeptBlockCount({1, 0}); }
+};
+
+TEST_P(RevertedTrimTest, DamageOfTheSourceDuringTheSyncLosesNoBlock) {
+  ASSERT_NO_FATAL_FAILURE(FillStores(/*percentage=*/GetParam()));
+  ASSERT_NO_FATAL_FAILURE(AbandonTrim());
+  // The source then no longer has some of the replaced data.
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kStripeSize}));
+  const uint64_t kept_count = CountKeptBlocks();
+  left_->Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return CountKeptBlocks() < kept_count; }, 60s));
+  // The last block of the segment, which the sync has yet to copy.
+  CorruptBlock(*right_, /*write=*/1, kDiskSize - kStripeSize - kBlockSize);
+  ASSERT_OK(WaitForState(*left_, "current"));
+  ASSERT_OK(ReadEachCopy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Percentages, RevertedTrimTest, testing::Values(85, 92));
 
 }  // namespace
 }  // namespace petal

@@ -1,4 +1,5 @@
-#include <gtest/gtest-spi.h>
+#include <absl/strings/str_join.h>
+#include <gmock/gmock.h>
 
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
@@ -10,7 +11,8 @@ namespace {
 // Paths that carry handshakes and pings, but little or no data.
 class DegradedPathTest : public MirrorScenario {
  protected:
-  DegradedPathTest() : MirrorScenario({.storage_count = 4}) {}
+  explicit DegradedPathTest(const ClusterConfig& config = {.storage_count = 4})
+      : MirrorScenario(config) {}
 
   void SetLatencyToServer(Duration latency) {
     for (const SimulatedNode* node : cluster_.ListNodes()) {
@@ -78,7 +80,7 @@ TEST_F(DegradedPathTest, SlowServerReturnsOnlyWithItsBandwidth) {
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
 }
 
-TEST_F(DegradedPathTest, KnownBugSlowServerReturnsAfterItWasDeclaredDown) {
+TEST_F(DegradedPathTest, SlowServerStaysBypassedAfterItWasDeclaredDown) {
   network_.GetOptions().window_size = 16 * kKiB;
   SetLatencyToServer(300ms);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
@@ -86,7 +88,37 @@ TEST_F(DegradedPathTest, KnownBugSlowServerReturnsAfterItWasDeclaredDown) {
   ASSERT_TRUE(HasReached("metadata.silent_failure"));
   SetLatencyToServer(5ms);
   simulation_.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetState(*left_), "offline"), "current");
+  EXPECT_EQ(GetState(*left_), "offline");
+}
+
+// The parameter is the index of the missing drive.
+class SlowServerWithMissingDriveTest : public DegradedPathTest,
+                                       public testing::WithParamInterface<size_t> {
+ protected:
+  SlowServerWithMissingDriveTest()
+      : DegradedPathTest({.storage_count = 4, .min_drive_count = 2, .max_drive_count = 2}) {}
+
+  std::string DescribeProblems() {
+    return absl::StrJoin(cluster_.CallAdmin("get_status")->status().problems(), "\n");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Drives, SlowServerWithMissingDriveTest, testing::Values(0, 1));
+
+TEST_P(SlowServerWithMissingDriveTest, ReturnsWithItsOtherDrive) {
+  SetLatencyToServer(300ms);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  simulation_.RunFor(500ms);
+  ASSERT_TRUE(HasReached("metadata.bypass_late_server"));
+  ASSERT_TRUE(HasReached("metadata.silent_failure"));
+  left_->Pause();
+  simulation_.RunFor(3s);
+  left_->Kill();
+  left_->UnlistDrive(StorageNode::GetDriveLabel(GetParam()));
+  SetLatencyToServer(network_.GetOptions().min_latency);
+  left_->Start();
+  simulation_.RunFor(10s);
+  EXPECT_THAT(DescribeProblems(), testing::Not(testing::HasSubstr("answers much later")));
 }
 
 }  // namespace

@@ -102,10 +102,35 @@ class TwoServersDuringUpgradeTest : public MirrorScenario {
       : MirrorScenario({.storage_count = 2, .cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 };
 
-TEST_F(TwoServersDuringUpgradeTest, KnownBugWriteWaitsForAHungDrive) {
+TEST_F(TwoServersDuringUpgradeTest, WriteBypassesAHungDrive) {
   right_->GetDrives().front()->SetHung(true);
-  ExpectKnownTimeout(RunRequest(kWriteFirstBlock, 30s));
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
+  for (int count = 0; count < 20; ++count) {
+    simulation_.RunFor(330ms);
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 20ms));
+  }
   right_->GetDrives().front()->SetHung(false);
+  ASSERT_OK(WriteDisk());
+}
+
+TEST_F(TwoServersDuringUpgradeTest, RecoveredDriveCountsWithoutALeader) {
+  right_->GetDrives().front()->SetHung(true);
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  right_->GetDrives().front()->SetHung(false);
+  simulation_.RunFor(200ms);
+  ASSERT_EQ(RunRequest(kWriteFirstBlock, 10s).code(), StatusCode::kDeadlineExceeded);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(TwoServersDuringUpgradeTest, KnownBugWriteWaitsForAHungDriveWithoutALeader) {
+  right_->GetDrives().front()->SetHung(true);
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  simulation_.RunFor(1s);
+  ExpectKnownTimeout(RunRequest(kWriteFirstBlock, 30s));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
   ASSERT_OK(WriteDisk());
 }
 
@@ -122,10 +147,12 @@ TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
                               [result](const Status& status) { *result = status; });
   simulation_.RunFor(100ms);
+  replica.Start();
+  // The recovery needs gateway-0, as a witness of the restarted server.
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
   // The recovered disk has no owner, and gateway-1 acquires it first.
   GetGateway(0).Pause();
-  replica.Start();
-  ASSERT_OK(RecoverAndStart());
+  StartMetadata();
   ASSERT_OK(ReadDisk(1));
   GetGateway(0).Start();
   ASSERT_OK(ReadDisk());

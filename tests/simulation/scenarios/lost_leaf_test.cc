@@ -64,6 +64,27 @@ TEST_F(LostLeafTest, HealthyPeerRestoresEveryLayer) {
   ASSERT_OK(ReadEachCopy(0, "disk@old"));
 }
 
+TEST_F(LostLeafTest, ChangesAreListedByTheIntactReplica) {
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize}));
+  ASSERT_OK(CreateSnapshot("new"));
+  ASSERT_NO_FATAL_FAILURE(DestroyFirstLeaves(*left_));
+  const std::shared_ptr<Disk> snapshot = GetGateway(0).ListDisks().at(1);
+  ASSERT_EQ(snapshot->GetName(), "disk@new");
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    std::optional<uint64_t> changed_bytes;
+    snapshot->GetChanges(/*base_layer=*/1, 0, kStripeSize,
+                         [&](const StatusOr<std::vector<DiskExtent>>& extents) {
+                           changed_bytes = 0;
+                           for (const DiskExtent& extent : extents.value())
+                             *changed_bytes += extent.is_changed ? extent.length : 0;
+                         });
+    ASSERT_TRUE(simulation_.RunUntil([&] { return changed_bytes.has_value(); }, 1s));
+    EXPECT_EQ(changed_bytes, kBlockSize);
+  }
+  EXPECT_TRUE(HasReached("blockstore.leaf_lost"));
+}
+
 TEST_F(LostLeafTest, CloneShowsItsParentOnlyWhereItHadNoRecord) {
   ASSERT_OK(CreateSnapshot("image"));
   ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'clone' parent: 'disk@image'"));

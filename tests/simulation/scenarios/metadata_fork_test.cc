@@ -94,6 +94,25 @@ TEST_F(MetadataForkTest, RecoveryKeepsTheWritesOfTheOriginalHistory) {
   ReadFromEachReplica();
 }
 
+TEST_F(MetadataForkTest, SupersededReplicaDoesNotReturnAfterAPowerLoss) {
+  ASSERT_NO_FATAL_FAILURE(PromoteStaleReplica());
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  stale_->Pause();
+  StartMetadata();
+  ASSERT_OK(ReadDisk());
+  stale_->GetDrives().front()->SetHung(true);
+  stale_->Start();
+  for (int count = 0; std::ranges::count(ListReplicas("syncing"), stale_) == 0; ++count) {
+    ASSERT_LT(count, 1000);
+    simulation_.RunFor(10ms);
+  }
+  stale_->PowerOff();
+  stale_->GetDrives().front()->SetHung(false);
+  stale_->Start();
+  ReadFromEachReplica();
+}
+
 TEST_F(MetadataForkTest, RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap) {
   ASSERT_NO_FATAL_FAILURE(PromoteStaleReplica(/*later_term_count=*/40));
   ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());

@@ -265,6 +265,8 @@ TEST_F(ConflictingHistoryTest, ConflictIsFoundAfterRemirroring) {
 }
 
 TEST_F(ConflictingHistoryTest, ConflictIsFoundIfThePeerReturnsDuringTheSeal) {
+  // The seal waits for a lease only if gateway-0 has become the segment's owner.
+  simulation_.RunFor(10s);
   GetGateway(0).PowerOff();
   cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 100ms)
       .IgnoreError();

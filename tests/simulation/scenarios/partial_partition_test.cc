@@ -106,7 +106,8 @@ TEST_F(PartialPartitionTest, GatewayThatWasCutFromEveryServerHasNoneBypassed) {
   network_.GetOptions().max_retransmit_delay = 10s;
   network_.Heal();
   EXPECT_LT(MeasureStallMs(5s), 12000);
-  EXPECT_EQ(CountEvents(" is bypassed"), 0);
+  // The event about an isolated gateway has the same words.
+  EXPECT_EQ(CountEvents(" is bypassed"), CountEvents("no further server is bypassed"));
 }
 
 TEST_F(PartialPartitionTest, LeaderThatIsCutFromEveryServerBypassesOnlyThePausedOne) {

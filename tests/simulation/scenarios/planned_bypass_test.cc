@@ -149,7 +149,9 @@ TEST_F(PlannedBypassTest, RestartWithARecentImageOfAnIdleSegmentIsNotTrusted) {
   // The leader hears no later commit counter, so the registration shows no rollback.
   cluster_.PartitionFromMetadata(*right_);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
-  ASSERT_OK(CreateSnapshot("first"));
+  // A success would wait for `right_` until the leader has found another path to it.
+  cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'", 20ms).IgnoreError();
+  cluster_.CallAdmin("attach_disk", "name: 'disk@first' gateway: 'gateway-0'", 20ms).IgnoreError();
   network_.ResetConnections(right_->GetName());
   PauseMetadataServers();
   right_->PowerOff();

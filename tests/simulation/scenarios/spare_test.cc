@@ -316,14 +316,17 @@ class HeldSpareTest : public Scenario {
     return count;
   }
 
-  void ExpectCopiesOnlyAfterTheHold() {
+  // The earlier fetches of the spares are `tail_block_count` single blocks.
+  void ExpectCopiesOnlyAfterTheHold(uint64_t tail_block_count = 0) {
     const size_t spare_count = CountSpares();
     ASSERT_GT(spare_count, 0);
     simulation_.RunFor(70s);
     cluster_.FindLeader()->Kill();
     simulation_.RunFor(10s);
     EXPECT_EQ(CountSpares(), spare_count);
-    EXPECT_FALSE(HasReached("repair.fetch"));
+    EXPECT_EQ(GetCoverageCounts()["repair.fetch"], tail_block_count);
+    EXPECT_EQ(cluster_.CallAdmin("get_status")->status().repair_bytes_total(),
+              tail_block_count * kBlockSize);
     GetStorage(0).Start();
     simulation_.RunFor(10s);
     EXPECT_EQ(CountSpares(), 0);
@@ -341,11 +344,14 @@ TEST_F(HeldSpareTest, SpareOfAnAttachCopiesOnlyAfterTheHold) {
 TEST_F(HeldSpareTest, SpareOfALostOwnerCopiesOnlyAfterTheHold) {
   // Otherwise a replay of the first write would complete the spares.
   ASSERT_OK(WriteDisk());
+  // The tail of each segment is then one block.
+  for (uint64_t offset = 0; offset < kDiskSize; offset += kStripeSize)
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset}));
   GetGateway(0).PowerOff();
   FailRack();
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(WriteDisk(1));
-  ExpectCopiesOnlyAfterTheHold();
+  ExpectCopiesOnlyAfterTheHold(/*tail_block_count=*/CountSpares());
 }
 
 class ShortChangeLogTest : public MirrorScenario {

@@ -61,6 +61,21 @@ TEST_F(StallBoundTest, SilentFailureOfTheLeaderAndAServer) {
   EXPECT_LT(MeasureStallMs(0s), 400);
 }
 
+TEST_F(StallBoundTest, SuccessorOfAGatewayReportsASilentLeader) {
+  StartLoad();
+  for (size_t index = 0; index < 6; ++index) {
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.PowerOff();
+    GetStorage(index).Kill();
+    GetGateway(0).StartHandover();
+    simulation_.RunFor(1s);
+    leader.Start();
+    GetStorage(index).Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  }
+  EXPECT_LT(MeasureStallMs(0s), 400);
+}
+
 // A new leader knows a server's stores one round trip after its registration. With some of these
 // latencies, it starts to compare the silent server with its peers within that interval.
 TEST_F(StallBoundTest, SilentFailureIsProbedBeforeTheFirstHeartbeatsOfItsPeers) {

@@ -29,6 +29,11 @@ class ClosableRequester final : public Requester {
     return time < close_time ? State::kOpen : later_state;
   }
 
+  bool MayFollowOtherConnections(uint64_t /*offset*/, uint64_t /*length*/) const override {
+    return !is_behind_proxy;
+  }
+
+  bool is_behind_proxy = false;
   Time close_time = Time::max();
   State later_state = State::kClosed;
 };
@@ -67,6 +72,8 @@ class StalledRequestTest : public Scenario {
   }
 
   void CloseRequester() { requester_.close_time = GetGateway(0).GetProcess().GetTime(); }
+
+  void HideRequesterBehindProxy() { requester_.is_behind_proxy = true; }
 
   void SilenceRequester() {
     CloseRequester();
@@ -187,6 +194,17 @@ TEST_F(OverlapTest, AbandonedWriteDoesNotFollowTheWriteThatOvertookIt) {
   simulation_.RunFor(5s);
   const Result result = StartUnrecordedTrim(2 * kBlockSize);
   CloseRequester();
+  ASSERT_OK(RunRequest(kWriteBlock));
+  StartServers();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(OverlapTest, WriteBehindAProxyDoesNotFollowTheWriteThatOvertookIt) {
+  KillSecondSegment();
+  simulation_.RunFor(5s);
+  const Result result = StartUnrecordedTrim(2 * kBlockSize);
+  HideRequesterBehindProxy();
   ASSERT_OK(RunRequest(kWriteBlock));
   StartServers();
   EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
@@ -408,7 +426,7 @@ TEST_F(SharedOwnerTest, ReadBetweenTwoStoredWritesSeesTheEarlierOne) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsPeerCannotCopyIt) {
+TEST_F(SharedOwnerTest, WriteWaitsIfItsPeerCannotCopyIt) {
   const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
   IsolateOwner({servers[0]});
   const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
@@ -418,14 +436,17 @@ TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsPeerCannotCopyIt) {
   }
   StartRequest(GetGateway(1), kReadBlock);
   // Relays and tunnels need new connections.
-  network_.RefuseConnections(servers[0]->GetName());
+  for (const SimulatedNode* node : cluster_.ListNodes())
+    network_.RefuseConnections(servers[0]->GetName(), node->GetName());
   simulation_.RunFor(10s);
   for (const SimulatedNode* node : cluster_.ListNodes()) {
     network_.UnblockLink("gateway-0", node->GetName());
     network_.UnblockLink(node->GetName(), "gateway-0");
   }
-  const StatusCode code = WaitForResult(result);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kDeadlineExceeded), "ABORTED");
+  EXPECT_EQ(WaitForResult(result), StatusCode::kDeadlineExceeded);
+  network_.Heal();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_F(SharedOwnerTest, OnlyTheLostPartsOfAWriteAreRepeated) {

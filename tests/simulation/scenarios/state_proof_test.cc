@@ -63,6 +63,75 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     GetMetadata(0).Start();
   }
 
+  // A copy of metadata-0 bypasses storage-0 on another machine, and fails with metadata-1 and
+  // storage-1. The original then starts again, on a machine that has not rebooted.
+  void ReturnFromAnotherMachine(bool reboots_gateway) {
+    GetGateway(0).SetProvesExits(true);
+    const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+    GetStorage(0).Kill();
+    ASSERT_OK(WriteDisk());
+    reboots_gateway ? GetGateway(0).PowerOff() : GetGateway(0).Kill();
+    ReturnToFirstMachine(first_machine);
+  }
+
+  // Kills every member but metadata-1, and starts a copy of metadata-0 on another machine. Returns
+  // the storage of the first machine.
+  SimulatedPaxosStorage MoveToAnotherMachine() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (node.GetName() != "metadata-1") node.Kill();
+    }
+    SimulatedPaxosStorage first_machine = GetMetadata(0).GetStorage();
+    GetMetadata(0).PowerOff();
+    GetMetadata(0).Start();
+    return first_machine;
+  }
+
+  void ReturnToFirstMachine(const SimulatedPaxosStorage& first_machine) {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+    cluster_.GetAgreementChecker().ForgetChosenValues();
+    GetMetadata(0).GetStorage() = first_machine;
+    RestartWithoutOneServerOfEachRole();
+  }
+
+  // Kills every process, and starts all but metadata-1 and storage-1.
+  void RestartWithoutOneServerOfEachRole() {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node->GetName() != "metadata-1" && node != &GetStorage(1)) node->Start();
+    }
+    simulation_.RunFor(10s);
+  }
+
+  // Creates the disk "other", whose owner is a library client in `command_`.
+  std::shared_ptr<Disk> AttachToLibraryClient() {
+    const auto& client = command_.Emplace<std::unique_ptr<Client>>(Client::Start(
+        command_, command_.GetNetwork(),
+        {.cluster = cluster_.GetConfig().cluster, .name = "bench-1", .instance_id = 1}));
+    simulation_.RunFor(1s);
+    EXPECT_TRUE(cluster_.CallAdmin("create_disk", "name: 'other' size_bytes: 2097152").ok());
+    EXPECT_TRUE(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'bench-1'").ok());
+    simulation_.RunFor(2s);
+    return client->FindDisk("other");
+  }
+
+  // The disk is detached while metadata-0 moves. Its copy attaches it, and bypasses storage-0.
+  void AttachOnAnotherMachine(bool needs_trust) {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    simulation_.RunFor(10s);
+    const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+    if (needs_trust) GetStorage(0).Kill();
+    simulation_.RunFor(3s);
+    if (needs_trust) {
+      ASSERT_OK(Trust("'metadata-0'"));
+    }
+    ASSERT_OK(ListDisks());
+    GetStorage(0).Kill();
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(WriteDisk());
+    for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+    ReturnToFirstMachine(first_machine);
+  }
+
   Status ListDisks() { return cluster_.CallAdmin("list_disks", "", 5s).status(); }
   Status Trust(const std::string& names) {
     return cluster_.CallAdmin("trust_servers", "names: [" + names + "]", 5s).status();
@@ -73,6 +142,7 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
   }
 
   std::optional<MetadataNode::Image> image_;
+  SimulatedProcess command_{simulation_, "command"};
 };
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, StateProofTest, ::testing::Values(2, 4));
@@ -99,6 +169,43 @@ TEST_P(StateProofTest, TrustOverridesNoWitnessAndRecoveryKeepsEveryWrite) {
     ASSERT_OK(TrustServer(GetStorage(1)));
   }
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(StateProofTest, MemberThatHasRunOnAnotherMachineIsNotIntact) {
+  ASSERT_NO_FATAL_FAILURE(ReturnFromAnotherMachine(/*reboots_gateway=*/true));
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(GetGateway(0).ListDisks(), ::testing::IsEmpty());
+}
+
+TEST_P(StateProofTest, RestartedOwnerRevealsAMemberThatHasRunOnAnotherMachine) {
+  ASSERT_NO_FATAL_FAILURE(ReturnFromAnotherMachine(/*reboots_gateway=*/false));
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(StateProofTest, MembersThatReturnWithTheirLatestDataAreNoOldImages) {
+  StopMetadata();
+  std::vector<SimulatedPaxosStorage> first_machines;
+  for (MetadataNode& node : cluster_.GetMetadataNodes())
+    first_machines.push_back(node.GetStorage());
+  CyclePower({});
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000"));
+  StopMetadata();
+  for (size_t index = 0; index < first_machines.size(); ++index) {
+    first_machines[index].RestoreImage(GetMetadata(index).GetStorage().CopyImage());
+    GetMetadata(index).GetStorage() = first_machines[index];
+  }
+  StartMetadata();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(StateProofTest, StoresProveAStateThatWasRecoveredFromAnUnprovenOne) {
+  CyclePower({&GetMetadata(1), &GetStorage(0)});
+  DestroyMetadata(GetMetadata(0).SaveImage());
+  GetStorage(0).Start();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  CyclePower({&GetMetadata(1), &GetMetadata(2)});
+  ASSERT_OK(ListDisks());
 }
 
 TEST_P(StateProofTest, PowerLossWithoutOneMetadataServerNeedsNoOperator) {
@@ -128,6 +235,41 @@ TEST_P(StateProofTest, KnownBugCommandsWaitAlthoughAMajorityRuns) {
   CyclePower({&GetMetadata(1), &GetStorage(0)});
   const bool is_answered = ListDisks().ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+}
+
+TEST_P(StateProofTest, KnownBugRestartedMemberWaitsForARebootedOwner) {
+  GetGateway(0).PowerOff();
+  RestartWithoutOneServerOfEachRole();
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(StateProofTest, KnownBugRolledBackDeviceDelaysTheProof) {
+  const StorageNode::Image image = GetStorage(0).SaveImage();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(10s);
+  GetStorage(0).PowerOff();
+  GetStorage(0).RestoreImage(image);
+  CyclePower({&GetMetadata(1)});
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(StateProofTest, RecoveryWithoutTheHostMemoryIsNoOldImage) {
+  DestroyMetadata();
+  SimulatedPaxosStorage daemon_storage = GetMetadata(0).GetStorage();
+  GetMetadata(0).GetStorage().ClearHostMemory();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  daemon_storage.RestoreImage(GetMetadata(0).GetStorage().CopyImage());
+  GetMetadata(0).GetStorage() = daemon_storage;
+  GetMetadata(0).Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_P(StateProofTest, RunningOwnerIsAWitnessForItsDisk) {
@@ -170,12 +312,208 @@ TEST_P(StateProofTest, CommandNeedsASecondStorageServerOrEveryVoter) {
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000", 5s));
 }
 
+// Beside two storage servers, only a sole member can do without one of them after a restart.
+class MatchedProofTest : public StateProofTest {
+ protected:
+  MatchedProofTest() : StateProofTest(/*metadata_count=*/GetParam() == 2 ? 1 : 3) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, MatchedProofTest, ::testing::Values(2, 4));
+
+TEST_P(MatchedProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
+  GetGateway(0).SetProvesExits(true);
+  RestartWithoutOneServerOfEachRole();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(MatchedProofTest, KilledLibraryClientIsNotAwaited) {
+  ASSERT_NE(AttachToLibraryClient(), nullptr);
+  GetGateway(0).SetProvesExits(true);
+  command_.Crash(CrashKind::kKill);
+  RestartWithoutOneServerOfEachRole();
+  ASSERT_OK(ListDisks());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(MatchedProofTest, StatusNamesAMissingOwner) {
+  GetGateway(0).SetProvesExits(true);
+  GetGateway(0).Kill();
+  StopMetadata();
+  GetStorage(1).Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    if (node.GetName() != "metadata-1") node.Start();
+  }
+  simulation_.RunFor(10s);
+  EXPECT_THAT(DescribeProblems(), HasSubstr("storage-1, or for gateway gateway-0, unless"));
+  GetGateway(0).Start();
+  ASSERT_OK(ListDisks());
+}
+
+class TwoServerProofTest : public StateProofTest {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, TwoServerProofTest, ::testing::Values(2));
+
+TEST_P(TwoServerProofTest, StoresRevealAProofOnAnotherMachine) {
+  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/false));
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(TwoServerProofTest, OriginalOfATrustedCopyWaitsForAWitness) {
+  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
+  EXPECT_FALSE(ListDisks().ok());
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(TwoServerProofTest, KnownBugKilledProcessesWaitForOneServerOfTwoRoles) {
+  GetGateway(0).SetProvesExits(true);
+  RestartWithoutOneServerOfEachRole();
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(TwoServerProofTest, KnownBugHungDriveDelaysTheProof) {
+  GetMetadata(2).PowerOff();
+  GetMetadata(0).PowerOff();
+  GetStorage(1).GetDrives()[0]->SetHung(true);
+  GetMetadata(0).Start();
+  simulation_.RunFor(20s);
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetStorage(1).GetDrives()[0]->SetHung(false);
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
+TEST_P(TwoServerProofTest, KnownBugLibraryClientWaitsBesideARebootedMember) {
+  const std::vector<uint8_t> data(kBlockSize, 1);
+  bool is_written = false;
+  std::shared_ptr<Disk> disk = AttachToLibraryClient();
+  ASSERT_NE(disk, nullptr);
+  RebootBesideDeadServers();
+  std::exchange(disk, nullptr)->Write(0, data, [&](const Status& status) {
+    is_written = status.ok();
+  });
+  simulation_.RunFor(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  GetMetadata(2).Start();
+  EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+  command_.Crash(CrashKind::kKill);
+}
+
+// The original would not wait for that client, and so would miss the bypass.
+TEST_P(TwoServerProofTest, CopyOnAnotherMachineBypassesNoServerForALibraryClient) {
+  const std::vector<uint8_t> data(4096, 1);
+  bool is_written = false;
+  std::shared_ptr<Disk> disk = AttachToLibraryClient();
+  ASSERT_NE(disk, nullptr);
+  MoveToAnotherMachine();
+  GetStorage(0).Kill();
+  std::exchange(disk, nullptr)->Write(0, data, [&](const Status& status) {
+    is_written = status.ok();
+  });
+  ASSERT_OK(WriteDisk());
+  EXPECT_FALSE(simulation_.RunUntil([&] { return is_written; }, 10s));
+  GetStorage(0).Start();
+  EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+  command_.Crash(CrashKind::kKill);
+}
+
 class SoleMemberProofTest : public StateProofTest {
  protected:
   SoleMemberProofTest() : StateProofTest(/*metadata_count=*/1) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, SoleMemberProofTest, ::testing::Values(3));
+
+class SoleMemberOfTwoServersTest : public SoleMemberProofTest {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, SoleMemberOfTwoServersTest, ::testing::Values(2));
+
+TEST_P(SoleMemberOfTwoServersTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
+  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+TEST_P(SoleMemberOfTwoServersTest, RestartedGatewayRegistersBeforeAnyStorageServer) {
+  GetGateway(0).SetProvesExits(true);
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  GetMetadata(0).Start();
+  GetGateway(0).Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !GetGateway(0).ListDisks().empty(); }, 10s));
+  GetStorage(0).Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(SoleMemberOfTwoServersTest, StoreRefutesTheOriginalAfterTheGatewayHasRegistered) {
+  GetGateway(0).SetProvesExits(true);
+  GetGateway(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(ForceTakeover());
+  GetStorage(0).Kill();
+  ASSERT_OK(WriteDisk(/*gateway_index=*/1));
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  cluster_.GetAgreementChecker().ForgetChosenValues();
+  GetMetadata(0).GetStorage() = first_machine;
+  GetMetadata(0).Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  GetStorage(0).Start();
+  EXPECT_FALSE(ReadDisk().ok());
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(SoleMemberOfTwoServersTest, HostsOfRolledBackStoresProveAMatchedMember) {
+  GetMetadata(0).Kill();
+  const std::vector images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).PowerOff();
+  for (size_t index = 0; index < images.size(); ++index) {
+    GetStorage(index).Kill();
+    GetStorage(index).RestoreImage(images[index]);
+  }
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ListDisks());
+  EXPECT_FALSE(ReadDisk().ok());
+}
+
+TEST_P(SoleMemberOfTwoServersTest, HostOfARolledBackStoreRevealsABypassByACopy) {
+  const StorageNode::Image image = GetStorage(1).SaveImage();
+  GetStorage(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(WriteDisk());
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+  GetStorage(1).Kill();
+  GetStorage(1).RestoreImage(image);
+  ReturnToFirstMachine(first_machine);
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
+TEST_P(SoleMemberOfTwoServersTest, RolledBackStoreThatHadAForwardedViewIsNoWitness) {
+  const StorageNode::Image image = GetStorage(1).SaveImage();
+  cluster_.BlockMetadataLinks(GetStorage(1));
+  network_.BlockTunnels(GetStorage(1).GetName());
+  GetStorage(0).Kill();
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  ASSERT_OK(WriteDisk());
+  ASSERT_TRUE(HasReached("storage.forwarded_view"));
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+  GetStorage(1).Kill();
+  GetStorage(1).RestoreImage(image);
+  network_.Heal();
+  ReturnToFirstMachine(first_machine);
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(DescribeProblems(), HasSubstr("a device has returned with older data"));
+}
 
 TEST_P(SoleMemberProofTest, RebootedMemberWaitsForEveryStorageServer) {
   CyclePower({&GetStorage(0)});
@@ -218,6 +556,20 @@ TEST_P(SoleMemberProofTest, StartAfterACleanStopWaitsForASecondStorageServer) {
   }
   GetStorage(1).Start();
   ASSERT_OK(ListDisks());
+}
+
+TEST_P(SoleMemberProofTest, KnownBugRunningOwnerWaitsForASecondStorageServer) {
+  ASSERT_OK(cluster_.CallAdmin("set_disk", "name: 'disk' copy_count: 3"));
+  simulation_.RunFor(30s);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  GetMetadata(0).Kill();
+  GetStorage(1).Kill();
+  GetStorage(2).Kill();
+  GetMetadata(0).Start();
+  const bool is_written = WriteDisk().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  GetStorage(1).Start();
+  ASSERT_OK(WriteDisk());
 }
 
 TEST_P(SoleMemberProofTest, DeviceThatWasReplacedBeforeThePowerLossIsNotAwaited) {

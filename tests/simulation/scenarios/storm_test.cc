@@ -127,8 +127,9 @@ TEST_F(StormTest, PaxosConnectionWaitsBehindAQueueOfHandshakes) {
     busy_process.StartTimer(3s, [queued = channel.get()] { queued->SetReadingPaused(false); });
   });
   ASSERT_OK(listener.status());
+  const ChangeWitness witness{};
   PaxosTransport transport(
-      sender, [](const std::string&) {}, [] { return 1; });
+      sender, witness, [](const std::string&) {}, [] { return 1; });
   for (int tick = 0; tick < 80; ++tick) {
     transport.SendMessage("busy:1", "heartbeat");
     simulation_.RunFor(50ms);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <array>
 #include <string>
@@ -139,12 +137,21 @@ TEST_F(ThreeCopyTest, OneFailureAddsNoReplicaAndEndsWithADelta) {
   ASSERT_OK(ReadEachReplica(3));
 }
 
-TEST_F(ThreeCopyTest, KnownBugRemovalWaitsForAnotherDeadServer) {
+TEST_F(ThreeCopyTest, RemovalReplacesTheCopiesOfAnotherDeadServer) {
   ASSERT_OK(TakeOffline(*homes_[0]));
   ASSERT_OK(TakeOffline(*homes_[1]));
   const std::string arguments = "name: '" + homes_[0]->GetName() + "'";
-  const StatusCode code = cluster_.CallAdmin("remove_server", arguments, 1min).status().code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DEADLINE_EXCEEDED");
+  ASSERT_OK(cluster_.CallAdmin("remove_server", arguments, 1min));
+}
+
+TEST_F(ThreeCopyTest, RemovalDoesNotReplaceAServerThatIsBrieflyDown) {
+  ASSERT_OK(TakeOffline(*homes_[0]));
+  ASSERT_OK(TakeOffline(*homes_[1]));
+  const std::string arguments = "name: '" + homes_[0]->GetName() + "'";
+  ASSERT_FALSE(cluster_.CallAdmin("remove_server", arguments, 5s).ok());
+  homes_[1]->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_FALSE(HasReached("metadata.early_evacuation"));
 }
 
 TEST_F(ThreeCopyTest, SubstituteSurvivesTheThirdHome) {

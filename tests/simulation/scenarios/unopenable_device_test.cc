@@ -14,7 +14,8 @@ std::vector<uint64_t> ListDamagedLocations(Damage damage, const SimulatedDrive& 
     case Damage::kTwoLogBlocks:
       return {superblock.GetLogLocation(0), superblock.GetLogLocation(superblock.parity_stride)};
     case Damage::kLogBlockAndParity:
-      return {superblock.GetLogLocation(0), superblock.block_count};
+      return {superblock.GetLogLocation(0), superblock.block_count,
+              superblock.spare_parity_locations[0]};
     case Damage::kCommitBlocks:
       return {2, 3, 4, 5};
     case Damage::kSuperblocks:

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
+#include "metadata/recovery/backup.h"
 #include "simulation/seeded_run/disk_steps.h"
 #include "simulation/seeded_run/episodes.h"
 
@@ -19,6 +20,19 @@ Task<> FlattenDisk(SimulatedCluster& cluster, std::string name, std::string gate
   const StatusOr<pb::DiskInfo> disk =
       co_await DriveFlatten(process, process.GetNetwork(), options, name, 24h, ignore_progress);
   result = disk.status();
+}
+
+StatusOr<bool> HasRecoveredAncestor(Run& run, DiskId clone) {
+  const auto cluster_id = run.cluster.GetConfig().cluster.cluster_id;
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, run.cluster.CallAdmin("get_backup"));
+  PETAL_ASSIGN_OR_RETURN(const GlobalState state, DecodeBackup(response.backup(), cluster_id));
+  for (const DiskState* disk = state.FindDisk(clone); disk->record.has_parent();) {
+    disk = state.FindDisk(disk->record.parent().disk());
+    for (const SegmentRecord& segment : disk->segments) {
+      if (segment.config.reset_generation != 0) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -39,10 +53,7 @@ Status RunCloneCreation(Run& run) {
                                                   run.admin_workload.DrawCopyCount()))
             .status();
   }
-  // Earlier episodes may have left too few servers for a new disk.
-  const bool lacks_servers =
-      absl::StrContains(status.message(), "storage servers that are not leaving");
-  if (!LacksSpace(run, status) && !lacks_servers) PETAL_RETURN_IF_ERROR(status);
+  if (!LacksSpace(run, status) && !LacksServers(status)) PETAL_RETURN_IF_ERROR(status);
   return run.AttachEverything();
 }
 
@@ -90,7 +101,12 @@ Status RunFlatten(Run& run) {
                                SimulatedCluster::kHealthTimeout)) {
     return absl::DeadlineExceededError("the flatten did not finish after healing");
   }
-  if (!LacksSpace(run, *result)) PETAL_RETURN_IF_ERROR(*result);
+  bool awaits_upgrade = false;
+  if (run.config.cluster.cluster.max_feature_level < kFeatureLevelV07 &&
+      absl::StrContains(result->message(), "has had a `disk recover`")) {
+    PETAL_ASSIGN_OR_RETURN(awaits_upgrade, HasRecoveredAncestor(run, clone.id()));
+  }
+  if (!awaits_upgrade && !LacksSpace(run, *result)) PETAL_RETURN_IF_ERROR(*result);
   PETAL_RETURN_IF_ERROR(ListAttachedDisks(run).status());
   return run.CompareCopies();
 }

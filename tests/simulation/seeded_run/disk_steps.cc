@@ -1,5 +1,6 @@
 #include "simulation/seeded_run/disk_steps.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "protocol/geometry.h"
@@ -49,6 +50,10 @@ StatusOr<pb::AdminResponse> ListAttachedDisks(Run& run) {
 
 bool LacksSpace(const Run& run, const Status& status) {
   return run.config.has_small_drives && absl::IsResourceExhausted(status);
+}
+
+bool LacksServers(const Status& status) {
+  return absl::StrContains(status.message(), "storage servers that are not leaving");
 }
 
 }  // namespace petal

@@ -18,4 +18,7 @@ StatusOr<pb::AdminResponse> ListAttachedDisks(Run& run);
 
 bool LacksSpace(const Run& run, const Status& status);
 
+// Earlier episodes may have left too few servers for a new disk.
+bool LacksServers(const Status& status);
+
 }  // namespace petal

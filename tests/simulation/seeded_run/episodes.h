@@ -76,6 +76,9 @@ Status RunImagesOfAllServers(Run& run);
 Status RunCloneCreation(Run& run);
 Status RunFlatten(Run& run);
 
+// In clone_outage_episode.cc. At most once in a run.
+Status RunCloneOutage(Run& run);
+
 // In backup_episodes.cc.
 Status RunBackupAndRestore(Run& run);
 Status RunSnapshotGroup(Run& run);

@@ -120,7 +120,10 @@ std::vector<Episode> DrawEpisodes(Run& run) {
     episodes.push_back({"read remaining data", ReadRemainingData});
   } else {
     episodes.push_back({"verify copies", VerifyCopies});
-    if (!run.config.has_small_drives) episodes.push_back({"layered repairs", RunLayeredRepairs});
+    if (!run.config.has_small_drives) {
+      episodes.push_back({"clone outage", RunCloneOutage});
+      episodes.push_back({"layered repairs", RunLayeredRepairs});
+    }
   }
   return episodes;
 }

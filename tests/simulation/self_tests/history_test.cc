@@ -260,6 +260,51 @@ INSTANTIATE_TEST_SUITE_P(Conditions, ReadOvertakingTest,
                          ::testing::Combine(::testing::Bool(), ::testing::Bool(),
                                             ::testing::Values<Duration>(900ms, 1s)));
 
+// The parameter is the disk that is flattened while a read of the clone is pending.
+class UnlinkOvertakingTest : public CloneHistoryTest,
+                             public ::testing::WithParamInterface<std::string> {};
+
+TEST_P(UnlinkOvertakingTest, NeedsAFlattenOfTheCloneOrItsAncestor) {
+  const RequestId read = history_.BeginRequest(clone_, {});
+  pb::AdminRequest flatten;
+  flatten.mutable_flatten_disk()->set_name(GetParam());
+  CompleteAdmin(flatten);
+  MarkCovered("client.read_during_unlink");
+  simulation_.RunFor(1s);
+  const RequestId write = BeginWrite(clone_);
+  MarkCovered("client.overtake");
+  history_.EndRequest(write, Status());
+  EndRead(read, write);
+  EXPECT_EQ(history_.Check().ok(), GetParam() != "unrelated");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, UnlinkOvertakingTest,
+                         ::testing::Values("renamed", "disk", "unrelated"));
+
+// The parameter tells whether a gateway reports overtaking.
+class OvertakenParentTest : public HistoryTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(OvertakenParentTest, CloneMayStartWithTheResultOfEachPermittedOrder) {
+  const RequestId earlier = BeginWrite(first_, 0, 2 * kStripeSize);
+  const RequestId later = BeginWrite(first_);
+  simulation_.RunFor(1s);
+  if (GetParam()) MarkCovered("client.overtake");
+  history_.EndRequest(later, Status());
+  history_.EndRequest(earlier, Status());
+  CompleteAdmin(MakeSnapshot());
+  pb::AdminRequest request;
+  request.mutable_create_disk()->set_name("clone");
+  request.mutable_create_disk()->set_parent("disk@snapshot");
+  CompleteAdmin(request);
+  request = MakeAttach("first");
+  request.mutable_attach_disk()->set_name("clone");
+  CompleteAdmin(request);
+  Read(history_.OpenSession("first", "clone"), earlier);
+  EXPECT_EQ(history_.Check().ok(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(IsReported, OvertakenParentTest, ::testing::Bool());
+
 constexpr uint32_t kHalfBlockSize = kBlockSize / 2;
 // The pattern in each half of a block.
 using BlockPatterns = std::array<RequestId, 2>;

@@ -228,13 +228,31 @@ TEST_F(BlockStoreTest, DamagedBlocksFailAloneAndCanBeRepaired) {
   EXPECT_TRUE(host.Read(kSegment, 0, {0, 3}).value() == MakeBlocks(1, 3));
 }
 
+TEST_F(BlockStoreTest, ReadErrorsOfTheWholeDeviceAreNoDamage) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 64)).ok());
+  int damaged_count = 0;
+  GetStore().SetDamageHandler([&](uint32_t, uint32_t) { ++damaged_count; });
+  host.GetDrive().GetOptions().read_error_probability = 1;
+  EXPECT_EQ(host.Read(kSegment, 0, {0, 64}).status().code(), StatusCode::kDataLoss);
+  EXPECT_TRUE(host.ReadRecords(kSegment, {0, 64}).value().has_read_error);
+  EXPECT_EQ(damaged_count, 0);
+
+  host.GetDrive().GetOptions().read_error_probability = 0;
+  for (const uint64_t value : {3, 4, 20}) host.GetDrive().MakeUnreadable(FindOffset(value));
+  EXPECT_EQ(host.Read(kSegment, 0, {0, 64}).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(damaged_count, 3);
+}
+
 // The kernel merges concurrent reads of adjacent blocks, and they then fail together.
 TEST_F(BlockStoreTest, NeighboursOfAnUnreadableBlockAreReadOneAtATime) {
   ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 8)).ok());
   host.GetDrive().MakeUnreadable(FindOffset(3));
   host.GetDrive().GetOptions() = {.min_latency = 10ms, .max_latency = 10ms};
   const Duration start_time = host.GetSimulation().GetElapsedTime();
-  EXPECT_EQ(host.ReadRecords(kSegment, {0, 8}).value().checksum_error_count, 1);
+  int damaged_count = 0;
+  GetStore().SetDamageHandler([&](uint32_t, uint32_t) { ++damaged_count; });
+  ASSERT_TRUE(host.ReadRecords(kSegment, {0, 8}).ok());
+  EXPECT_EQ(damaged_count, 1);
   EXPECT_GE(host.GetSimulation().GetElapsedTime() - start_time, 90ms);
 }
 

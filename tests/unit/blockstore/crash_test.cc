@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/coverage.h"
+#include "blockstore/device_format.h"
 #include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/random_workload.h"
 
@@ -95,6 +96,45 @@ TEST(CrashTest, RecoversAPrefixWhileItKeepsReplacedBlocks) {
   for (const RandomWorkload::IndexMode index_mode : {kResident, kPaged}) {
     RunSeeds(60, RunReplacedBlocksSeed, /*uses_intent_log=*/index_mode == kResident, index_mode);
     ExpectCovered({"replaced_blocks_saved", "checkpoint_resumed", "device_full", "log_overflow"});
+  }
+}
+
+// The crashes also interrupt the change from single commit blocks to pairs.
+void RunCommitPairSeed(RandomWorkload& workload) {
+  workload.RunOperations(10);
+  workload.UseCommitPairs();
+  RunCrashSeed(workload);
+}
+
+TEST(CrashTest, RecoversAPrefixWithCommitPairs) {
+  for (const bool uses_intent_log : {false, true}) {
+    RunSeeds(100, RunCommitPairSeed, uses_intent_log);
+    ExpectCovered({"torn_batch_dropped", "invalid_confirmation", "log_overflow"});
+  }
+}
+
+void RunCommitDamageSeed(RandomWorkload& workload) {
+  StoreHost& host = workload.GetHost();
+  Random& random = host.GetSimulation().GetRandom();
+  workload.UseCommitPairs();
+  workload.RunOperations(0);
+  workload.WaitDurable();
+  for (int round = 0; round < 16 && !testing::Test::HasFailure(); ++round) {
+    workload.RunOperations(random.DrawBelow(30));
+    host.GetSimulation().RunFor(random.DrawDuration(0us, 600us));
+    host.Crash(CrashKind::kPowerLoss);
+    const uint64_t offset = (kSuperblockCount + random.DrawBelow(kCommitSlotCount)) * kBlockSize;
+    random.DrawChance(0.5) ? host.GetDrive().MakeUnreadable(offset)
+                           : host.GetDrive().FlipBit(offset + random.DrawBelow(kBlockSize));
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+    workload.CheckRecovery();
+  }
+}
+
+TEST(CrashTest, PowerLossBesideADamagedCommitBlockLosesNothing) {
+  for (const bool uses_intent_log : {false, true}) {
+    RunSeeds(100, RunCommitDamageSeed, uses_intent_log);
+    ExpectCovered({"torn_batch_dropped"});
   }
 }
 

@@ -28,5 +28,48 @@ TEST_F(FullHostTest, BatchIsRepeatedUntilTheStorageUnderTheDeviceHasSpace) {
   }
 }
 
+// A frame and a batch are written and flushed concurrently, and either may get the other's error.
+TEST_F(FullHostTest, FailedFlushRepeatsTheWritesOfTheOtherWriter) {
+  constexpr uint64_t kBlockCount = 400;
+  host.GetOptions().intent_ring_block_count = 64;
+  DriveOptions& options = host.GetDrive().GetOptions();
+  options.error_code = StatusCode::kResourceExhausted;
+  for (uint64_t first_value = 1; first_value < 20 * kBlockCount; first_value += kBlockCount) {
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    GetStore().SetIntentLogEnabled(true);
+    options.flush_error_probability = 0.02;
+    for (uint64_t block = 0; block < kBlockCount; ++block) {
+      ASSERT_EQ(Write(block, MakeBlocks(first_value + block)), absl::OkStatus());
+      std::optional<Status> result;
+      GetStore().WaitRecoverable([&result](const Status& status) { result = status; });
+      host.GetSimulation().RunUntil([&] { return result.has_value(); }, 10s);
+      ASSERT_EQ(result, absl::OkStatus());
+    }
+    options.flush_error_probability = 0;
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    for (uint64_t block = 0; block < kBlockCount; ++block)
+      ASSERT_EQ(ReadValue(block), first_value + block);
+  }
+  EXPECT_GT(GetCoverageCounts()["blockstore.frame_written"], 1000);
+  EXPECT_GT(host.GetDrive().GetCounters().error_count, 50);
+}
+
+// The growth writes the new trailer durably, beside the batches.
+TEST_F(FullHostTest, FailedFlushOfAGrowthRepeatsTheBatch) {
+  constexpr uint64_t kBlockCount = 300;
+  DriveOptions& options = host.GetDrive().GetOptions();
+  options.error_code = StatusCode::kResourceExhausted;
+  options.flush_error_probability = 0.2;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    host.GetDrive().Enlarge(4 * kMiB);
+    GetStore().StartGrowth();
+    ASSERT_EQ(WriteDurably(block, MakeBlocks(block + 1)), absl::OkStatus());
+  }
+  options.flush_error_probability = 0;
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(ReadValue(block), block + 1);
+  EXPECT_GT(GetCoverageCounts()["blockstore.grown"], 10);
+}
+
 }  // namespace
 }  // namespace petal::blockstore

@@ -100,7 +100,7 @@ TEST_F(IndexPagingTest, IndexWithinItsLimitKeepsTheFormatVersion) {
   };
   EXPECT_EQ(get_version(), kFormatVersion);
   PageOutIndex();
-  EXPECT_EQ(get_version(), kMaxFormatVersion);
+  EXPECT_EQ(get_version(), kFormatVersionV06);
 }
 
 TEST_F(IndexPagingTest, MissTakesOneReadBelowSnapshots) {

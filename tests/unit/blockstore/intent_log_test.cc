@@ -247,6 +247,42 @@ TEST_F(IntentLogTest, FramesStayUntilTheirWriteBackIsConfirmed) {
   EXPECT_EQ(ReadValue((last_value - 1) % kBlockCount), last_value - 1);
 }
 
+class OvertakenFrameTest : public IntentLogTest {
+ protected:
+  OvertakenFrameTest() { host.GetOptions().max_pending_bytes = 16 * kBlockSize; }
+};
+
+TEST_F(OvertakenFrameTest, BlockThatItFreesStaysUntilItsBatchIsConfirmed) {
+  SimulatedDrive& drive = host.GetDrive();
+  Simulation& simulation = host.GetSimulation();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  const uint64_t frame_count = CountFrames();
+  drive.GetOptions().added_write_latency = 10s;
+  ASSERT_EQ(Write(2, MakeBlocks(1000)), absl::OkStatus());
+  simulation.RunFor(10us);
+  ASSERT_EQ(CountFrames(), frame_count + 1);
+  drive.GetOptions().added_write_latency = 0s;
+  // This batch includes the frame, and becomes durable first.
+  ASSERT_EQ(Write(100, MakeBlocks(2000, 32)), absl::OkStatus());
+  ASSERT_TRUE(simulation.RunUntil([&] { return !GetStore().IsAtPendingLimit(); }, 1s));
+  before = drive.CopyImage();
+
+  // A lone write takes the shortest free run. The power fails before its commit block is written.
+  ASSERT_EQ(Write(200, MakeBlocks(3000)), absl::OkStatus());
+  const uint64_t flush_count = drive.GetCounters().flush_count;
+  ASSERT_TRUE(
+      simulation.RunUntil([&] { return drive.GetCounters().flush_count > flush_count; }, 1s));
+  after = drive.CopyImage();
+  for (Location i = kSuperblockCount; i < kFirstLogLocation; ++i) after[i] = before.at(i);
+  host.Close();
+  drive.RestoreImage(after);
+  ASSERT_NE(FindOffset(3000), 0);
+  drive.FlipBit(FindOffset(2000));
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  ASSERT_GT(GetCoverageCounts()["blockstore.torn_batch_dropped"], 0);
+  ExpectValuesUpTo(last_value);
+}
+
 TEST_F(IntentLogTest, PossibleLossIsReportedUntilThePropertiesRecordIt) {
   ASSERT_NO_FATAL_FAILURE(DestroyLastFrame());
   const auto expect_report = [this] { EXPECT_TRUE(GetStore().MayLackCommits()); };

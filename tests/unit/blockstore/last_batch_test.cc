@@ -17,6 +17,11 @@ class LastBatchTest : public StoreFixture {
     ASSERT_EQ(WriteDurably(0, MakeBlocks(kOldValue, kBlockCount)), absl::OkStatus());
   }
 
+  void EnableCommitPairs() {
+    GetStore().EnableCommitPairs();
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+
   Superblock ReadSuperblock() { return *DecodeSuperblock(*host.GetDrive().CopyImage().at(0)); }
 
   Commit ReadNewestCommit() {
@@ -33,17 +38,38 @@ class LastBatchTest : public StoreFixture {
   void WriteUnconfirmedBatch() {
     Commit confirmation = ReadNewestCommit();
     confirmation.sequence += 2;
-    const Location location = confirmation.GetLocation();
+    const CommitMode mode = GetCommitMode(*host.GetDrive().CopyImage().at(kSuperblockCount));
+    const Location location = confirmation.GetLocation(mode);
     const DriveImage before = host.GetDrive().CopyImage();
     ASSERT_EQ(WriteDurably(0, MakeBlocks(kNewValue, kBlockCount)), absl::OkStatus());
     host.Close();
     DriveImage image = host.GetDrive().CopyImage();
-    image[location] = before.at(location);
+    for (Location i = location; i < location + Commit::GetCopyCount(mode); ++i)
+      image[i] = before.at(i);
     host.GetDrive().RestoreImage(std::move(image));
   }
 };
 
-TEST_F(LastBatchTest, DamageToAnyTwoBlocksNeverRevertsAnAcknowledgedWrite) {
+class CommitPairTest : public LastBatchTest {
+ protected:
+  void SetUp() override {
+    LastBatchTest::SetUp();
+    EnableCommitPairs();
+  }
+};
+
+// The parameter is whether the store writes pairs of commit blocks.
+class CommitModeTest : public LastBatchTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LastBatchTest::SetUp();
+    if (GetParam()) EnableCommitPairs();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Pairs, CommitModeTest, testing::Bool());
+
+TEST_P(CommitModeTest, DamageToAnyTwoBlocksNeverRevertsAnAcknowledgedWrite) {
   ASSERT_EQ(WriteDurably(0, MakeBlocks(kNewValue, kBlockCount)), absl::OkStatus());
   const uint64_t commit_counter = GetStore().GetCommitCounter();
   host.Crash(CrashKind::kPowerLoss);
@@ -70,7 +96,39 @@ TEST_F(LastBatchTest, DamageToAnyTwoBlocksNeverRevertsAnAcknowledgedWrite) {
   }
 }
 
-TEST_F(LastBatchTest, DamagedDataOfAnAcknowledgedWriteFailsOnlyItsOwnReads) {
+TEST_F(CommitPairTest, DamagedCommitBlockConfirmsNoTornBatch) {
+  ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
+  host.GetDrive().FlipBit(FindOffset(kNewValue));
+  const DriveImage image = host.GetDrive().CopyImage();
+  for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location) {
+    host.Close();
+    host.GetDrive().RestoreImage(image);
+    host.GetDrive().MakeUnreadable(location * kBlockSize);
+    ASSERT_EQ(host.Open(), absl::OkStatus()) << location;
+    EXPECT_EQ(ReadValue(0), kOldValue) << location;
+    EXPECT_EQ(ReadValue(1), kOldValue + 1) << location;
+  }
+}
+
+// The confirmation's request is destroyed by a power loss, and a block of the batch's pair is lost.
+TEST_F(CommitPairTest, AnyOneCommitBlockRecoversAnAcknowledgedWrite) {
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(kNewValue, kBlockCount)), absl::OkStatus());
+  const DriveImage image = host.GetDrive().CopyImage();
+  for (Location intact = kSuperblockCount; intact < kFirstLogLocation; ++intact) {
+    host.Close();
+    host.GetDrive().RestoreImage(image);
+    for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location) {
+      if (location != intact) host.GetDrive().FlipBit(location * kBlockSize);
+    }
+    ASSERT_EQ(host.Open(), absl::OkStatus()) << intact;
+    EXPECT_EQ(ReadValue(0), kNewValue) << intact;
+    const DriveImage repaired = host.GetDrive().CopyImage();
+    for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location)
+      EXPECT_TRUE(DecodeCommit(ReadSuperblock(), *repaired.at(location)).has_value());
+  }
+}
+
+TEST_P(CommitModeTest, DamagedDataOfAnAcknowledgedWriteFailsOnlyItsOwnReads) {
   ASSERT_EQ(WriteDurably(0, MakeBlocks(kNewValue, kBlockCount)), absl::OkStatus());
   host.GetDrive().FlipBit(FindOffset(kNewValue));
   ASSERT_EQ(host.Restart(), absl::OkStatus());
@@ -78,7 +136,7 @@ TEST_F(LastBatchTest, DamagedDataOfAnAcknowledgedWriteFailsOnlyItsOwnReads) {
   EXPECT_EQ(ReadValue(1), kNewValue + 1);
 }
 
-TEST_F(LastBatchTest, DamageToOneCommitBlockLosesNothing) {
+TEST_P(CommitModeTest, DamageToOneCommitBlockLosesNothing) {
   ASSERT_EQ(WriteDurably(0, MakeBlocks(kNewValue, kBlockCount)), absl::OkStatus());
   const DriveImage image = host.GetDrive().CopyImage();
   for (const bool is_unreadable : {false, true}) {
@@ -109,14 +167,15 @@ TEST_F(LastBatchTest, UnreadableBlockDropsAnUnacknowledgedBatch) {
   }
 }
 
-TEST_F(LastBatchTest, DroppedBatchDoesNotResurface) {
+TEST_P(CommitModeTest, DroppedBatchDoesNotResurface) {
+  const uint64_t commit_counter = GetStore().GetCommitCounter();
   ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
   const uint64_t offset = FindOffset(kNewValue);
   for (int i = 0; i < 2; ++i) {
     host.GetDrive().FlipBit(offset);  // The second inversion completes the batch again.
     ASSERT_EQ(host.Restart(), absl::OkStatus());
     EXPECT_EQ(ReadValue(0), kOldValue);
-    EXPECT_EQ(GetStore().GetCommitCounter(), 1);
+    EXPECT_EQ(GetStore().GetCommitCounter(), commit_counter);
   }
 }
 
@@ -130,19 +189,7 @@ TEST_F(LastBatchTest, CommitCounterExcludesABatchThatRecoveryMayDrop) {
   EXPECT_EQ(GetStore().GetCommitCounter(), 2);
 }
 
-// An acknowledged batch with two damaged blocks looks the same.
-TEST_F(LastBatchTest, TornBatchBeforeAnUnreadableSlotFailsOnlyItsTornBlocks) {
-  ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
-  Commit next = ReadNewestCommit();
-  ++next.sequence;
-  host.GetDrive().FlipBit(FindOffset(kNewValue));
-  host.GetDrive().MakeUnreadable(next.GetLocation() * kBlockSize);
-  ASSERT_EQ(host.Open(), absl::OkStatus());
-  EXPECT_EQ(ReadValue(0), std::nullopt);
-  EXPECT_EQ(ReadValue(1), kNewValue + 1);
-}
-
-TEST_F(LastBatchTest, PowerLossDuringRecoveryDoesNotConfirmATornBatch) {
+TEST_P(CommitModeTest, PowerLossDuringRecoveryDoesNotConfirmATornBatch) {
   ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
   host.GetDrive().FlipBit(FindOffset(kNewValue));
   const DriveImage image = host.GetDrive().CopyImage();

@@ -64,18 +64,61 @@ TEST_F(MetadataRepairTest, OpenRewritesTheParityOfTheLastBatch) {
   EXPECT_EQ(GetStore().GetProperties(), MakeProperties(sequence));
 }
 
-TEST_F(MetadataRepairTest, DamagedLogBlockWithTornParityFailsOpen) {
+// Each batch fills a log block. The power loss destroys the parity that the last one was writing.
+TEST_F(MetadataRepairTest, OpenReconstructsALogBlockBesideTornParity) {
   SimulatedDrive& drive = host.GetDrive();
   const auto superblock = LoadStruct<Superblock>(*drive.CopyImage().at(0));
-  while (sequence < 12) {
-    SetNextProperties();
+  for (uint64_t round = 0; round < 2 * kParityGroupSize; ++round) {
+    const std::string properties = GetStore().GetProperties();
+    const DriveImage before = drive.CopyImage();
+    const uint64_t flush_count = drive.GetCounters().flush_count;
+    for (int count = 0; count < 2; ++count) SetNextProperties();
+    ASSERT_TRUE(host.GetSimulation().RunUntil(
+        [&] { return drive.GetCounters().flush_count > flush_count; }, 1s));
+    const DriveImage after = drive.CopyImage();
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+
+    const auto commit = LoadStruct<Commit>(*before.at(kSuperblockCount));
+    const uint64_t index = commit.batch_begin.position / kLogPayloadSize;
+    if (index == 0) continue;
+    StoreHost crashed(round, drive.GetSize());
+    crashed.GetDrive().RestoreImage(before);
+    for (const auto& [location, block] : after) {
+      if (!before.contains(location) || before.at(location) != block)
+        crashed.GetDrive().MakeUnreadable(location * kBlockSize);
+    }
+    crashed.GetDrive().FlipBit(superblock.GetLogLocation(index - 1) * kBlockSize);
+    ASSERT_EQ(crashed.Open(), absl::OkStatus()) << round;
+    ASSERT_EQ(crashed.GetStore().GetProperties(), properties) << round;
+  }
+  EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], kParityGroupSize);
+}
+
+TEST_F(MetadataRepairTest, ScrubRewritesDamagedParity) {
+  SimulatedDrive& drive = host.GetDrive();
+  // A ring of this size needs no checkpoint.
+  drive.Enlarge(2 * kGiB);
+  host.Close();
+  ASSERT_EQ(host.Format(), absl::OkStatus());
+  const auto superblock = LoadStruct<Superblock>(*drive.CopyImage().at(0));
+  const uint64_t stripe_size = kParityGroupSize * superblock.parity_stride;
+  while (sequence < 2 * stripe_size + 100) {
+    for (int count = 0; count < 20; ++count) SetNextProperties();
     ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
   }
-  host.Crash(CrashKind::kPowerLoss);
-  // The next batch was overwriting the parity block.
-  drive.FlipBit(superblock.block_count * kBlockSize);
-  drive.FlipBit(superblock.GetLogLocation(2) * kBlockSize);
-  EXPECT_EQ(host.Open().code(), StatusCode::kDataLoss);
+  for (uint64_t offset = 0; offset < superblock.parity_block_count; ++offset)
+    drive.FlipBit((superblock.block_count + offset) * kBlockSize);
+  for (const Location location : superblock.spare_parity_locations)
+    drive.FlipBit(location * kBlockSize);
+  GetStore().StartMetadataScrub();
+  ASSERT_TRUE(host.GetSimulation().RunUntil([&] { return !GetStore().IsScrubbingMetadata(); }, 1s));
+  EXPECT_GT(GetStore().GetMetadataErrorCount(), 0);
+
+  // One block of a finished group, and one of an unfinished group.
+  for (const uint64_t index : {uint64_t{5}, stripe_size + 7})
+    drive.FlipBit(superblock.GetLogLocation(index) * kBlockSize);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetMetadataErrorCount(), 2);
 }
 
 // Closes the store, and changes both of its superblocks.
@@ -196,15 +239,24 @@ TEST_F(ParityTableTest, BadSectorThatReplayDoesNotNeedPreventsNoTable) {
   EXPECT_EQ(GetStore().GetMetadataErrorCount(), 1);
 }
 
-TEST_F(ParityTableTest, DamagedLogOfAFullStoreWithoutParityFailsOpen) {
-  for (uint64_t block = 0; WriteDurably(block, MakeBlocks(block + 1, 64)).ok();) block += 64;
+TEST_F(ParityTableTest, FullStoreGetsATableFromItsOverwriteReserve) {
+  // The reserve of a smaller device is no more than one overwrite needs.
+  host.Close();
+  host.GetDrive().Enlarge(16 * kMiB);
+  ASSERT_EQ(host.Format(), absl::OkStatus());
+  uint64_t block = 0;
+  for (const uint64_t count : {64, 1}) {
+    while (WriteDurably(block, MakeBlocks(block + 1, count)).ok()) block += count;
+  }
   EditSuperblock([](Superblock& superblock) { superblock.parity_block_count = 0; });
   ASSERT_EQ(host.Open(), absl::OkStatus());
   const auto commit = LoadStruct<Commit>(*host.GetDrive().CopyImage().at(kSuperblockCount));
   const uint64_t last_index = commit.end.position / kLogPayloadSize - 1;
   host.GetDrive().FlipBit(ReadSuperblock().GetLogLocation(last_index) * kBlockSize);
-  const Status status = host.Restart();
-  EXPECT_EQ(status.code(), StatusCode::kDataLoss);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetMetadataErrorCount(), 1);
+  for (block = 0; block < 1024; block += 64)
+    ASSERT_EQ(WriteDurably(block, MakeBlocks(1, 64)), absl::OkStatus());
 }
 
 TEST_F(ParityTableTest, DamagedTableIsReplaced) {
@@ -284,6 +336,18 @@ TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
   ASSERT_EQ(host.Restart(), absl::OkStatus());
   EXPECT_EQ(GetStore().GetMetadataErrorCount(), 0);
   for (uint64_t i = 0; i < 500; ++i) ASSERT_EQ(ReadValue(i), i + 1);
+}
+
+TEST_F(MetadataRepairTest, SuperblockIsVerifiedBesideAPassThatWaitsForItsBudget) {
+  for (int count = 0; count < 10; ++count) SetNextProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  GetStore().StartMetadataScrub([this] { return Future<uint64_t>(host.GetLoop()); });
+  host.GetSimulation().RunFor(1s);
+  ASSERT_TRUE(GetStore().IsScrubbingMetadata());
+  host.GetDrive().FlipBit(/*offset=*/100);
+  GetStore().StartMetadataScrub();
+  host.GetSimulation().RunFor(1s);
+  EXPECT_TRUE(DecodeSuperblock(*host.GetDrive().CopyImage().at(0)).has_value());
 }
 
 // Such a read may take longer than a server waits for its device.

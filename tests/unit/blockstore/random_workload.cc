@@ -85,6 +85,7 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
 void RandomWorkload::RunOperations(uint64_t count) {
   host_.GetStore().EnableDefragmentation();
   if (keeps_replaced_blocks_) host_.GetStore().EnableReplacedBlocks();
+  if (uses_commit_pairs_) host_.GetStore().EnableCommitPairs();
   if (index_mode_ == IndexMode::kPaged && random_.DrawChance(0.7)) {
     host_.GetStore().LimitIndexMemory(
         random_.DrawOneOf<uint64_t>({1, 1, 4 * kKiB, 16 * kKiB, kMiB}));

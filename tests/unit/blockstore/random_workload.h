@@ -25,6 +25,8 @@ class RandomWorkload {
   void KeepLayerOrder() { keeps_layer_order_ = true; }
   // From now on, RunOperations calls BlockStore::EnableReplacedBlocks.
   void KeepReplacedBlocks() { keeps_replaced_blocks_ = true; }
+  // From now on, RunOperations calls BlockStore::EnableCommitPairs.
+  void UseCommitPairs() { uses_commit_pairs_ = true; }
 
   void RunOperations(uint64_t count);
   void SetProperties();
@@ -73,6 +75,7 @@ class RandomWorkload {
   bool is_damage_allowed_ = false;
   bool keeps_layer_order_ = false;
   bool keeps_replaced_blocks_ = false;
+  bool uses_commit_pairs_ = false;
   // Repair installs nothing below these trims, whose tombstones depend on the records below them.
   std::map<SegmentId, std::vector<BlockRange>> trims_without_gap_;
   uint64_t next_value_ = 1;

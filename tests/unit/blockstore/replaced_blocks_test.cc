@@ -194,6 +194,32 @@ TEST_P(ReplacedBlocksTest, DataOfAnEarlierRunStaysUntilTheGapCloses) {
   EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 1);
 }
 
+TEST_P(ReplacedBlocksTest, DataOfAnEarlierRunStaysUntilItIsInstalledOrUnneeded) {
+  GetStore().EnableCommitPairs();
+  WriteAfterWatermark(0, 1);
+  const RecordSet second_block = host.ReadRecords(kSegment, {1, 2}).value();
+  TrimAfterWatermark({0, 64});
+  ReplicaProgress progress = GetStore().GetProgress(kSegment);
+  progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
+  progress.last = progress.run_start = progress.acknowledged = {2, 0};
+  GetStore().SetProgress(kSegment, progress);
+  ASSERT_EQ(GetStore().GetKeptBlockCount(kSegment), 64);
+
+  std::array checksums = {old_records_.front().checksum, second_block.records.front().checksum};
+  std::ranges::sort(checksums);
+  GetStore().ReleaseReplacedBlocks(kSegment, progress.run_start, checksums);
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 2);
+  ASSERT_EQ(GetStore().Install(kSegment, {1, 2}, {}, second_block.records,
+                               AsBytes(second_block.data), /*log_change=*/false),
+            absl::OkStatus());
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(Restart());
+  EXPECT_EQ(GetStore().GetKeptBlockCount(kSegment), 1);
+  ASSERT_NO_FATAL_FAILURE(RunCheckpointsAndRestart());
+  EXPECT_TRUE(ReadReplacedData() == MakeBlocks(1));
+  EXPECT_EQ(ReadValue(1), 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Indexes, ReplacedBlocksTest, testing::Bool());
 
 }  // namespace

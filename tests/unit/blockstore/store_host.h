@@ -20,6 +20,7 @@ class StoreHost {
   ~StoreHost() { Close(); }
 
   Simulation& GetSimulation() { return simulation_; }
+  EventLoop& GetLoop() { return process_; }
   SimulatedDrive& GetDrive() { return drive_; }
   BlockStoreOptions& GetOptions() { return options_; }
   BlockStore& GetStore() { return *store_; }

@@ -29,6 +29,19 @@ TEST_F(GatewayRuntimeTest, ListsTheLastSixteenInstances) {
   EXPECT_EQ(ids.back(), 29);
 }
 
+TEST_F(GatewayRuntimeTest, AlsoListsTheLastRegisteredInstance) {
+  for (uint64_t id = 1; id < 30; ++id) {
+    RunInstance(GetDirectory(), id);
+    if (id <= 2) {
+      ASSERT_TRUE(MarkInstanceRegistered(GetDirectory(), id).ok());
+    }
+  }
+  const std::vector<uint64_t> ids = RunInstance(GetDirectory(), 30);
+  ASSERT_EQ(ids.size(), 17);
+  EXPECT_EQ(ids[0], 2);
+  EXPECT_EQ(ids[1], 14);
+}
+
 TEST_F(GatewayRuntimeTest, RefusesASecondInstanceAndDoesNotRecordIt) {
   {
     const auto lock = LockGatewayInstance(GetDirectory(), 1);

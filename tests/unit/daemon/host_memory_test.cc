@@ -1,5 +1,17 @@
 #include "daemon/host_memory.h"
 
+#include <sched.h>
+#include <sys/shm.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <functional>
+#include <iostream>
+#include <utility>
+#include <vector>
+
 #include "base/units.h"
 #include "runtime/files.h"
 #include "support/temporary_directory.h"
@@ -12,36 +24,110 @@ class HostMemoryTest : public TemporaryDirectoryTest {
   HostMemory OpenMemory(const std::string& config_name, std::string_view layout = "test 1",
                         size_t size = kMiB) {
     EXPECT_EQ(WriteFile(GetDirectory() / config_name, ""), absl::OkStatus());
-    return HostMemory::Open(GetDirectory() / config_name, layout, size);
+    return HostMemory::Open("cluster", GetDirectory() / config_name, layout, size);
+  }
+
+  HostMemory OpenClusterMemory(const std::string& cluster_id) {
+    return HostMemory::Open(cluster_id, GetDirectory() / "node.toml", "test 1", kMiB);
   }
 
   static uint8_t& GetLastByte(const HostMemory& memory) { return memory.GetBytes()[kMiB - 1]; }
 
-  void SetUp() override { GetLastByte(OpenMemory("node.toml")) = 7; }
+  // Runs `test` in a child process whose only segment is that of "node.toml". Otherwise concurrent
+  // processes could remove the test's segments as surplus, or the test theirs.
+  void RunInIpcNamespace(const std::function<void()>& test) {
+    const auto run_child = [&] {
+      if (unshare(CLONE_NEWUSER | CLONE_NEWIPC) != 0) {
+        std::perror("unshare");
+        _exit(EXIT_FAILURE);
+      }
+      GetLastByte(OpenMemory("node.toml")) = 7;
+      test();
+      // GoogleTest prints no failure in a child.
+      const auto& result = *testing::UnitTest::GetInstance()->current_test_info()->result();
+      for (int index = 0; index < result.total_part_count(); ++index)
+        std::cerr << result.GetTestPartResult(index);
+      _exit(HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
+    };
+    EXPECT_EXIT(run_child(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+  }
 };
 
 TEST_F(HostMemoryTest, ContentOutlivesItsUser) {
-  EXPECT_EQ(GetLastByte(OpenMemory("copy.toml")), 0);
-  EXPECT_EQ(GetLastByte(OpenMemory("./node.toml")), 7);
+  RunInIpcNamespace([this] {
+    EXPECT_EQ(GetLastByte(OpenMemory("copy.toml")), 0);
+    EXPECT_EQ(GetLastByte(OpenMemory("./node.toml")), 7);
+  });
 }
 
 TEST_F(HostMemoryTest, ContentOfAnotherLayoutOrSizeIsNotUsed) {
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 2")), 0);
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 0);
+  RunInIpcNamespace([this] {
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 2")), 0);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 0);
+  });
 }
 
-TEST_F(HostMemoryTest, ContentOfARunningUserIsNeitherUsedNorChanged) {
-  const HostMemory running = OpenMemory("node.toml");
-  const HostMemory second = OpenMemory("node.toml");
-  EXPECT_EQ(GetLastByte(second), 0);
-  GetLastByte(second) = 8;
-  EXPECT_EQ(GetLastByte(running), 7);
+TEST_F(HostMemoryTest, EachClusterAtOnePathKeepsItsOwnContent) {
+  RunInIpcNamespace([this] {
+    constexpr uint8_t kClusterCount = 20;
+    for (uint8_t index = 1; index <= kClusterCount; ++index)
+      EXPECT_EQ(std::exchange(GetLastByte(OpenClusterMemory(std::to_string(index))), index), 0);
+    for (uint8_t index = 1; index <= kClusterCount; ++index)
+      EXPECT_EQ(GetLastByte(OpenClusterMemory(std::to_string(index))), index);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
 }
 
-TEST_F(HostMemoryTest, SegmentOfADeletedConfigurationIsRemoved) {
-  std::filesystem::remove(GetDirectory() / "node.toml");
-  OpenMemory("other.toml");
-  EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 0);
+TEST_F(HostMemoryTest, SegmentWithoutAClusterHashBelongsToItsNextUser) {
+  RunInIpcNamespace([this] {
+    // Release 0.6.0 leaves the bytes before the content zero.
+    std::fill_n(OpenMemory("node.toml").GetBytes().data() - sizeof(uint64_t), sizeof(uint64_t), 0);
+    EXPECT_EQ(GetLastByte(OpenClusterMemory("upgraded")), 7);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 0);
+  });
+}
+
+TEST_F(HostMemoryTest, SegmentOfAHandoverBelongsToTheClusterOfTheSuccessor) {
+  RunInIpcNamespace([this] {
+    EXPECT_TRUE(HostMemory::Attach("upgraded", OpenMemory("node.toml").GetId(), kMiB).ok());
+    EXPECT_EQ(GetLastByte(OpenClusterMemory("upgraded")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, ContentSurvivesAProcessThatCannotExit) {
+  RunInIpcNamespace([this] {
+    const HostMemory hung = OpenMemory("node.toml");
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, SegmentWithTheSameKeyIsKept) {
+  RunInIpcNamespace([this] {
+    GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)) = 8;
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml", "test 1", 2 * kMiB)), 8);
+  });
+}
+
+TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
+  RunInIpcNamespace([this] {
+    std::filesystem::remove(GetDirectory() / "node.toml");
+    OpenMemory("other.toml");
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
+  RunInIpcNamespace([this] {
+    constexpr int kSegmentCount = 520;
+    std::vector<int> ids(kSegmentCount);
+    for (int index = 0; index < kSegmentCount; ++index)
+      ids[index] =
+          HostMemory::Open("cluster", GetDirectory() / std::to_string(index), "test 1", 1).GetId();
+    const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
+    EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
 }
 
 }  // namespace

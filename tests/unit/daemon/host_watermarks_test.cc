@@ -10,8 +10,8 @@ class HostWatermarksTest : public TemporaryDirectoryTest {
   static constexpr uint64_t kInstance = 7;
 
   HostWatermarks OpenStore() {
-    return HostWatermarks(HostMemory::Open(WriteConfig(""), HostWatermarks::kMemoryLayout,
-                                           256 * sizeof(StoredWatermark)));
+    return HostWatermarks(HostMemory::Open(
+        "cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 256 * sizeof(StoredWatermark)));
   }
 };
 
@@ -41,11 +41,65 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
     std::string content = ReadFile(path).value();
     if (is_damaged) ++content.back();
     ASSERT_TRUE(WriteFile(path, content).ok());
-    HostWatermarks rebooted(HostMemory::Open(path, HostWatermarks::kMemoryLayout, 4 * kKiB));
+    HostWatermarks rebooted(
+        HostMemory::Open("cluster", path, HostWatermarks::kMemoryLayout, 4 * kKiB));
     rebooted.RestoreFinalArrays(path);
     EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
-    EXPECT_FALSE(std::filesystem::exists(path));
   }
+  // A second reboot may precede the report to a leader.
+  EXPECT_TRUE(std::filesystem::exists(path));
+  store.RemoveArray(kInstance, /*disk=*/1);
+  ASSERT_TRUE(store.SaveFinalArrays(path).ok());
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(HostWatermarksTest, RetainedVersionsOnlyRiseAndSurviveARestart) {
+  constexpr uint64_t kInstallationId = 9;
+  HostWatermarks store = OpenStore();
+  store.CreateArray(kInstance, /*disk=*/1, 2).value()[0].Store({3, 4});
+  store.RetireArray(kInstance, /*disk=*/1, kInstallationId);
+  store.CreateArray(kInstance, /*disk=*/1, 2).value()[1].Store({5, 0}, /*base=*/{3, 2});
+  store.RetireArray(kInstance, /*disk=*/1, kInstallationId);
+  HostWatermarks restarted = OpenStore();
+  EXPECT_EQ(restarted.CheckInstancesHaveEnded({kInstance}), absl::OkStatus());
+  EXPECT_TRUE(restarted.LoadArrays().empty());
+  pb::Response response;
+  restarted.AddRetainedWatermarks(/*shard_index=*/1, /*shard_count=*/2, response);
+  EXPECT_EQ(response.ShortDebugString(),
+            "retained_watermarks { instance: 9 "
+            "watermarks { segment { disk: 1 } version { generation: 3 sequence: 4 } } "
+            "watermarks { segment { disk: 1 index: 1 } version { generation: 3 sequence: 2 } } }");
+}
+
+TEST_F(HostWatermarksTest, RetainedArraysAreLimited) {
+  HostWatermarks store(
+      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kMiB));
+  const auto retire_disk = [&](DiskId disk, uint64_t installation_id) {
+    store.CreateArray(kInstance, disk, kMaxSlotCount).value()[0].Store({1, 1});
+    store.RetireArray(kInstance, disk, installation_id);
+  };
+  for (DiskId disk = 1; disk <= 200; ++disk) retire_disk(disk, /*installation_id=*/9);
+  EXPECT_EQ(store.ListArrays().size(), WatermarkStore::kMaxRetainedSegmentCount / kMaxSlotCount);
+  retire_disk(/*disk=*/1, /*installation_id=*/11);
+  EXPECT_EQ(store.ListArrays().size(), 1);
+}
+
+TEST_F(HostWatermarksTest, ArraysSurviveASuccessorThatOutlivesItsPredecessor) {
+  HostWatermarks successor = OpenStore();
+  successor.CreateArray(kInstance, /*disk=*/1, 1).value()[0].Store({3, 4});
+  HostWatermarks restarted = OpenStore();
+  EXPECT_EQ(restarted.CheckInstancesHaveEnded({kInstance}), absl::OkStatus());
+  EXPECT_EQ(restarted.LoadArrays().size(), 1);
+}
+
+TEST_F(HostWatermarksTest, MemoryOfAnInstanceThatMayRunIsRefused) {
+  {
+    HostWatermarks running = OpenStore();
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({})));
+    ASSERT_TRUE(running.CreateArray(kInstance, /*disk=*/1, 1).ok());
+    EXPECT_TRUE(absl::IsAlreadyExists(OpenStore().CheckInstancesHaveEnded({kInstance + 1})));
+  }
+  EXPECT_EQ(OpenStore().CheckInstancesHaveEnded({}), absl::OkStatus());
 }
 
 TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
@@ -53,14 +107,31 @@ TEST_F(HostWatermarksTest, ExistingArrayIsOpenedUnchanged) {
   EXPECT_EQ(OpenStore().CreateArray(kInstance, /*disk=*/1, 2).value()[1].Load(), (Version{3, 4}));
 }
 
-TEST_F(HostWatermarksTest, RemovedArrayIsReusedOnlyAfterItsRelease) {
+TEST_F(HostWatermarksTest, ArrayIsRemovedAndReusedOnlyAfterItsLastUser) {
   HostWatermarks store = OpenStore();
   WatermarkArray array = store.CreateArray(kInstance, /*disk=*/1, 200).value();
   array[199].Store({1, 1});
+  // Another thread opens the disk as the parent of a clone, and closes it.
+  ASSERT_TRUE(store.CreateArray(kInstance, /*disk=*/1, 200).ok());
   store.RemoveArray(kInstance, /*disk=*/1);
+  EXPECT_EQ(store.LoadArrays().size(), 1);
   EXPECT_TRUE(absl::IsResourceExhausted(store.CreateArray(kInstance, /*disk=*/2, 200).status()));
   array = nullptr;
+  store.RemoveArray(kInstance, /*disk=*/1);
   EXPECT_EQ(store.CreateArray(kInstance, /*disk=*/2, 200).value()[199].Load(), Version());
+}
+
+// A gateway of release 0.6.0 can store to a record that it has freed.
+TEST_F(HostWatermarksTest, SuccessorDoesNotReuseARecordThatItsPredecessorMayWrite) {
+  const HostMemory memory =
+      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB);
+  HostWatermarks predecessor(memory);
+  StoredWatermark* const entry = predecessor.CreateArray(kInstance, /*disk=*/1, 1).value().get();
+  predecessor.RemoveArray(kInstance, /*disk=*/1);
+  HostWatermarks successor(HostMemory::Attach("cluster", memory.GetId(), 4 * kKiB).value());
+  const WatermarkArray array = successor.CreateArray(kInstance, /*disk=*/2, 1).value();
+  entry->Store({3, 4});
+  EXPECT_EQ(array[0].Load(), Version());
 }
 
 }  // namespace

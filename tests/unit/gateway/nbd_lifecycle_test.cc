@@ -1,3 +1,8 @@
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include "base/coverage.h"
 #include "raw_client_fixture.h"
 
@@ -137,6 +142,34 @@ TEST_F(NbdLifecycleTest, ASimpleReplyEndsTheConnectionOnlyIfItFailsAfterItsHeade
   Send(client, EncodeRequest(Command::kRead, 0, 8 * kMiB));
   WaitUntilClosed(client);
   EXPECT_LE(client.received.size(), sizeof(nbd::SimpleReply) + 3 * kMiB);
+}
+
+TEST_F(NbdLifecycleTest, KeepaliveTimeoutIsNoCloseByTheClient) {
+  int server_socket = -1;
+  std::tie(listener, address) = ListenOnFreePort("127.0.0.1", [&](std::unique_ptr<Stream> stream) {
+    server_socket = stream->GetSocket()->Get();
+    server->AddConnection(std::move(stream));
+  });
+  const auto client_count = std::make_shared<int>(0);
+  server->SetClientCallback(
+      [client_count](const std::string&, const pb::ConnectedClient&, bool is_connected) {
+        *client_count += is_connected ? 1 : -1;
+      });
+  Connect("disk").stream.reset();
+  RunUntil([&] { return server->GetConnectionCount() == 0; });
+  EXPECT_EQ(*client_count, 0);
+
+  Connect("disk");
+  // The server's socket drops every packet, and times out after one probe.
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_packet};
+  ASSERT_EQ(setsockopt(server_socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  for (const auto& [option, value] : {std::pair(TCP_USER_TIMEOUT, 500), std::pair(TCP_KEEPINTVL, 1),
+                                      std::pair(TCP_KEEPIDLE, 1)}) {
+    ASSERT_EQ(setsockopt(server_socket, IPPROTO_TCP, option, &value, sizeof(value)), 0);
+  }
+  RunUntil([&] { return server->GetConnectionCount() == 0; });
+  EXPECT_EQ(*client_count, 1);
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ class GlobalStateTest : public testing::Test {
 TEST_F(GlobalStateTest, RefusesASnapshotOfAnUnknownFormat) {
   EXPECT_EQ(
       GetMessage(RestoreChangedSnapshot([](auto& snapshot) { snapshot.set_format_version(99); })),
-      "the global state has format version 99, but this program reads only versions 1 to 4; run "
+      "the global state has format version 99, but this program reads only versions 1 to 5; run "
       "the release that wrote it");
 }
 

@@ -206,9 +206,9 @@ TEST(PlanEvacuationTest, StopsAtTheFillLimit) {
   cluster.MarkLeaving(1);
   int call_count = 0;
   while (!cluster.Evacuate().IsEmpty()) ASSERT_LT(++call_count, 100);
-  const PlacementMetrics metrics = CheckPlacement(cluster);
+  const PlacementMetrics metrics = CheckPlacement(cluster, /*max_fill=*/0.90);
   EXPECT_GT(metrics.leaving_slot_count, 0);
-  EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 84);
+  EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 89);
 }
 
 // The data would fill all servers but one to 90%.

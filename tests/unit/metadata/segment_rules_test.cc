@@ -1,5 +1,6 @@
 #include "metadata/rules/segment_rules.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/metadata/segment_fixture.h"
@@ -40,6 +41,19 @@ TEST_F(SegmentRulesTest, SpareStaysUntilTheReturningStoreHasSyncedUnderItsJoinEp
   EXPECT_EQ(PlanChange(GetFacts(), actions_), std::nullopt);
   stores_[2].synced_join_epoch = 12;
   EXPECT_EQ(FormatReplicas(PlanChange(GetFacts(), actions_)), "1:current 2:current");
+}
+
+TEST_F(SegmentRulesTest, KnownBugRestartedSpareKeepsTheSpaceThatTheNewHomeWaitsFor) {
+  BypassSecondStore();
+  AddStore(4);
+  facts_.homes = {1, 4};
+  stores_[2].is_leaving = true;
+  stores_[4].is_out_of_space = true;
+  config_.is_covered = false;
+  config_.replicas[2] = {3, ReplicaState::kOffline};
+  config_.replicas.push_back({4, ReplicaState::kSyncing, 1, 12});
+  const std::string replicas = FormatReplicas(PlanChange(GetFacts(), actions_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replicas, "1:current 2:offline 3:syncing 4:syncing"), "none");
 }
 
 TEST_F(SegmentRulesTest, SpareOfAnExpelledReplicaCopiesWhileTheNewHomeLacksSpace) {

@@ -13,7 +13,7 @@ class ThreeCopyRulesTest : public SegmentFixture {
   ThreeCopyRulesTest() {
     for (const StoreId id : {4, 5}) AddStore(id);
     facts_.homes.push_back(4);
-    config_.copy_count = 3;
+    facts_.copy_count = config_.copy_count = 3;
     config_.replicas.push_back({4, ReplicaState::kCurrent, 1});
   }
 
@@ -29,8 +29,8 @@ class ThreeCopyRulesTest : public SegmentFixture {
     }
     return FormatReplicas(config);
   }
-  Status ValidateTransition(const SegmentConfig& config) const {
-    return ValidateConfigTransition(facts_.segment, config);
+  Status ValidateTransition(const SegmentConfig& config) {
+    return ValidateConfigTransition(GetFacts(), config);
   }
   std::string ApplyPlannedChange() { return ActivateConfig(PlanChange(GetFacts(), actions_)); }
   std::string FailStore(StoreId store) {
@@ -72,9 +72,65 @@ TEST_F(ThreeCopyRulesTest, FailedSourceOfAMoveStaysAndRejoins) {
 TEST_F(ThreeCopyRulesTest, ConversionToTwoCopiesWaitsForBothHomes) {
   FailStore(1);
   facts_.homes = {1, 2};
+  facts_.copy_count = 2;
   EXPECT_EQ(ApplyPlannedChange(), "1:offline 2:current 4:current");
   EXPECT_EQ(config_.copy_count, 2);
   EXPECT_EQ(FailStore(4), "1:offline 2:current 4:offline 3:spare");
+}
+
+TEST_F(ThreeCopyRulesTest, ConversionToTwoCopiesWaitsForASilentHome) {
+  stores_[1].liveness = Liveness::kUnknown;
+  facts_.homes = {1, 2};
+  facts_.copy_count = 2;
+  EXPECT_EQ(ApplyPlannedChange(), "1:current 2:current 4:current");
+  stores_[1].liveness = Liveness::kUp;
+  EXPECT_EQ(ApplyPlannedChange(), "1:current 2:current");
+}
+
+TEST_F(ThreeCopyRulesTest, SourceOfAMoveStaysBesideASilentHome) {
+  facts_.homes = {1, 2, 5};
+  ApplyPlannedChange();
+  stores_[1].liveness = Liveness::kUnknown;
+  EXPECT_EQ(FinishSync(5), "1:current 2:current 4:current 5:current");
+}
+
+TEST_F(ThreeCopyRulesTest, RingWithTwoServersKeepsTheThirdCopy) {
+  facts_.homes = {1, 2};
+  EXPECT_EQ(ApplyPlannedChange(), "none");
+}
+
+TEST_F(ThreeCopyRulesTest, RingWithTwoServersRegainsTheThirdCopy) {
+  facts_.homes = {1, 2};
+  config_.copy_count = 2;
+  config_.replicas.pop_back();
+  EXPECT_EQ(ApplyPlannedChange(), "1:current 2:current 3:syncing");
+  EXPECT_EQ(FinishSync(3), "1:current 2:current 3:current");
+  EXPECT_EQ(config_.copy_count, 3);
+  EXPECT_EQ(ApplyPlannedChange(), "none");
+}
+
+TEST_F(ThreeCopyRulesTest, ValidationCountsRunningServersAgainstTheSettingOfTheDisk) {
+  const SegmentConfig reduced = config_;
+  config_.replicas.push_back({5, ReplicaState::kCurrent, 1});
+  const auto get_error = [&](auto edit) {
+    const StoreFacts original = stores_[1];
+    edit(stores_[1]);
+    std::string error = GetMessage(ValidateTransition(reduced));
+    stores_[1] = original;
+    return error;
+  };
+  const std::string reason = " replica on store 5 is dropped while 2 of 3 replicas are current";
+  EXPECT_EQ(get_error([](StoreFacts&) {}), "");
+  EXPECT_EQ(get_error([](StoreFacts& store) { store.liveness = Liveness::kUnknown; }),
+            "the current" + reason);
+  EXPECT_EQ(get_error([](StoreFacts& store) { store.server = 2; }), "the current" + reason);
+  config_.replicas.back().state = ReplicaState::kOffline;
+  EXPECT_EQ(get_error([](StoreFacts& store) { ++store.incarnation; }), "the offline" + reason);
+
+  SegmentConfig two_copies = reduced;
+  two_copies.copy_count = 2;
+  two_copies.replicas.pop_back();
+  EXPECT_FALSE(ValidateTransition(two_copies).ok());
 }
 
 TEST_F(ThreeCopyRulesTest, ValidationRefusesUnsafeTransitions) {

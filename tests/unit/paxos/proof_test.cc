@@ -38,12 +38,18 @@ class ProofTest : public Scenario {
   }
 };
 
-TEST_F(ProofTest, HostMemoryProvesARestartedMajority) {
+TEST_F(ProofTest, HostMemoryProvesARestartedMajorityUnlessAMemberHasMoved) {
   StartGroup(3);
   for (TestNode& node : group_->nodes) node.Crash();
   GetFollower(0).Start();
   GetFollower(1).Start();
-  EXPECT_TRUE(WaitForProvenLeader());
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_TRUE(group_->FindLeader()->log->IsProvenUnlessMoved());
+  Reboot(GetFollower(0));
+  GetFollower(0).Crash();
+  GetFollower(0).Start();
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_FALSE(group_->FindLeader()->log->IsProvenUnlessMoved());
 }
 
 TEST_F(ProofTest, RebootedMajorityWaitsForTheLastMember) {
@@ -102,9 +108,13 @@ TEST_F(ProofTest, ProofOfTheApplicationOutlivesItsLeader) {
   TestNode& leader = *group_->FindLeader();
   leader.log->MarkProven();
   RunFor(1s);
+  leader.log->TransferLeadership();
+  EXPECT_TRUE(WaitForProvenLeader());
+  EXPECT_NE(group_->FindLeader(), &leader);
   leader.Crash();
   leader.Start();
-  EXPECT_TRUE(WaitForProvenLeader());
+  RunFor(3s);
+  EXPECT_TRUE(group_->FindLeader()->log->IsProvenUnlessMoved());
 }
 
 TEST_F(ProofTest, PausedLeaderDoesNotVouchForAnOldImage) {

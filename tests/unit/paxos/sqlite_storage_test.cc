@@ -131,7 +131,8 @@ TEST_F(SqliteStorageTest, DetectsACommitThatADamagedWalFrameRemoves) {
     raise(SIGKILL);
   };
   EXPECT_EXIT(commit_and_kill(), testing::KilledBySignal(SIGKILL), "");
-  std::fstream(directory_ + "/paxos-log.db-wal").seekp(-2000, std::ios::end) << "damage";
+  // The last frame, of 4120 bytes, only pads the commit.
+  std::fstream(directory_ + "/paxos-log.db-wal").seekp(-4120 - 2000, std::ios::end) << "damage";
   for (int attempt = 0; attempt < 2; ++attempt) {
     EXPECT_EQ(OpenAndLoad().status().code(), StatusCode::kDataLoss);
   }

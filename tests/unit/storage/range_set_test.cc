@@ -1,4 +1,4 @@
-#include "storage/replica/range_set.h"
+#include "protocol/range_set.h"
 
 #include <gtest/gtest.h>
 

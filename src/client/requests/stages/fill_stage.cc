@@ -5,29 +5,64 @@
 #include "base/coverage.h"
 #include "client/requests/stages/request_stages.h"
 #include "protocol/block_masks.h"
+#include "protocol/fill_rules.h"
 
 namespace petal {
 namespace {
 
+// A fill that every replica refuses to prepare releases its blocks after this time.
+constexpr Duration kPreparationTimeout = 500ms;
+
 Status MakeOwnerChangeError() { return absl::AbortedError("the disk changed its owner"); }
+
+void ScheduleWithdrawal(Timer& timer, Segment& segment, BlockRange blocks) {
+  timer.Start(kPreparationTimeout, [&timer, &segment, blocks] {
+    ScheduleWithdrawal(timer, segment, blocks);
+    segment.WithdrawRefusedReads(blocks);
+  });
+}
 
 }  // namespace
 
 void FillStage::PrepareFill(Request& request) {
   MarkCovered("client.fill_prepared");
-  const auto on_done = [this, &request](const Status& status, ByteSpan reply) {
-    request.status = status.ok() ? request.fill->BuildPayload(reply) : status;
-    if (request.fill->ownership_period != stages_.replication.GetOwnershipPeriod()) {
-      MarkCovered("client.fill_of_earlier_ownership_period");
-      request.status = MakeOwnerChangeError();
-    }
+  const SegmentBlocks& part = request.fill->part;
+  auto timer = std::make_unique<Timer>(context_.GetLoop());
+  ScheduleWithdrawal(*timer, segments_[part.segment], part.blocks);
+  auto on_done = [this, &request, timer = std::move(timer)](const Status& status, ByteSpan reply) {
+    request.status = CompletePreparation(request, status, reply);
     if (request.status.ok() && !request.fill->payload.empty())
       return stages_.replication.IssueWrite(request);
     stages_.space.ReleaseClaims(request);
     stages_.ordering.Finish(request);
   };
-  const SegmentBlocks& part = request.fill->part;
-  segments_[part.segment].Read({IoOperation::kPrepareFill, part.blocks, kTopLayer, on_done});
+  segments_[part.segment].Read({.operation = IoOperation::kPrepareFill,
+                                .blocks = part.blocks,
+                                .on_done = std::move(on_done),
+                                .may_be_withdrawn = true});
+}
+
+Status FillStage::CompletePreparation(const Request& request, const Status& status,
+                                      ByteSpan reply) {
+  if (request.fill->ownership_period != stages_.replication.GetOwnershipPeriod()) {
+    MarkCovered("client.fill_of_earlier_ownership_period");
+    return MakeOwnerChangeError();
+  }
+  if (!clone_reader_.HasParent()) {
+    // An earlier trim may have left no whiteouts.
+    MarkCovered("client.fill_after_unlink");
+    return absl::AbortedError("the parent was unlinked");
+  }
+  Fill& fill = *request.fill;
+  if (absl::IsCancelled(status)) {
+    MarkCovered("client.fill_postponed");
+    return absl::UnavailableError("no replica has prepared the fill in time");
+  }
+  PETAL_RETURN_IF_ERROR(status);
+  const SegmentConfig& config = segments_[fill.part.segment].GetView().config;
+  if (!MaySendFill(config, context_.GetFeatureLevel()))
+    return absl::UnavailableError("the segment is degraded, and the cluster is not upgraded");
+  return fill.BuildPayload(reply, MaySkipFill(config));
 }
 
 void FillStage::IssueFill(Request& request) {
@@ -50,7 +85,7 @@ void FillStage::FinishFill(Request& request) {
   stages_.cut.FinishInLayerOrder(request);
 }
 
-Status Fill::BuildPayload(ByteSpan reply) {
+Status Fill::BuildPayload(ByteSpan reply, bool may_skip) {
   auto header = LoadStruct<FillHeader>(reply);
   const BlockRange blocks = header.blocks;
   if (blocks.begin < part.blocks.begin || blocks.begin > blocks.end ||
@@ -58,13 +93,14 @@ Status Fill::BuildPayload(ByteSpan reply) {
     return absl::InternalError(
         "a storage server has described other blocks than those of the fill");
   }
+  // The server had an earlier config or feature level.
+  if (!may_skip && blocks.begin != part.blocks.begin)
+    return absl::UnavailableError("the reply omits blocks that may have one copy");
   end_block = blocks.end;
-  payload.clear();
   header.absent_mask &= MakeBlockMask(blocks, blocks.begin);
-  if (header.absent_mask == 0) return absl::OkStatus();
-  PETAL_RETURN_IF_ERROR(parent_data.status());
+  if (header.absent_mask != 0) PETAL_RETURN_IF_ERROR(parent_data.status());
   payload.assign(reply.begin(), reply.end());
-  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+  for (uint64_t block = blocks.begin; block < blocks.end && header.absent_mask != 0; ++block) {
     const uint64_t mask = MakeBlockMask({block, block + 1}, blocks.begin);
     const ByteSpan data =
         ByteSpan(*parent_data).subspan((block - part.blocks.begin) * kBlockSize, kBlockSize);
@@ -73,7 +109,7 @@ Status Fill::BuildPayload(ByteSpan reply) {
     if ((header.absent_mask & mask) != 0) payload.insert(payload.end(), data.begin(), data.end());
   }
   std::ranges::copy(GetStructBytes(header), payload.begin());
-  if (header.absent_mask == 0) payload.clear();
+  if (header.absent_mask == 0 && may_skip) payload.clear();
   return absl::OkStatus();
 }
 

@@ -13,6 +13,10 @@ class FillStage : Stage {
   void PrepareFill(Request& request);
   void IssueFill(Request& request);
   void FinishFill(Request& request);
+
+ private:
+  // Builds the payload from the result of a kPrepareFill. Unavailable asks for a later attempt.
+  Status CompletePreparation(const Request& request, const Status& status, ByteSpan reply);
 };
 
 }  // namespace petal

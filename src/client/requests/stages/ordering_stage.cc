@@ -128,7 +128,10 @@ void OrderingStage::Finish(Request& request) {
   for (; !request.status.ok() && !merged.empty() && !merged.back()->IsWrite(); merged.pop_back()) {
     merged.back()->is_merged = false;
   }
-  for (Request* each : merged) each->status = request.status;
+  for (Request* each : merged) {
+    PETAL_CHECK(each->is_merged && each->blocker_count != 0);
+    each->status = request.status;
+  }
   if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
   if (request.lock_number < 0) {
     // The next request for its blocks may overtake too.

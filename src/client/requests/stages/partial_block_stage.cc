@@ -67,7 +67,8 @@ void PartialBlockStage::MergeWaitingRequests(Request& request) {
   const bool is_whole = request.length == kBlockSize;
   request.unmerged_data = request.write_data;
   stages_.ordering.GetLock().VisitWaiters(request, [&](Request& waiter) {
-    if (waiter.GetBlocks() != blocks) return false;
+    // A request that this one has overtaken is in progress, and may finish first.
+    if (waiter.is_started || waiter.GetBlocks() != blocks) return false;
     if (waiter.kind == Request::Kind::kRead) {
       MarkCovered("client.forward_to_read");
       const ByteSpan content = is_whole ? request.write_data : request.edge_blocks;

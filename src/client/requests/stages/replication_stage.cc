@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "client/clones/parent_holes.h"
 #include "client/requests/partial_blocks.h"
 #include "client/requests/stages/request_stages.h"
 
@@ -19,10 +20,10 @@ BlockRange GetStripeBlocks(uint64_t stripe, BlockRange blocks) {
 }
 
 // Calls function(blocks, operation) for the parts into which `request` splits a zeroing of
-// `blocks`.
+// `blocks`. `parent_end` is the end of those that lie within a clone's parent.
 template <typename Function>
 void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange blocks,
-                          Function function) {
+                          uint64_t parent_end, Function function) {
   const auto emit_up_to = [&](uint64_t end, IoOperation operation) {
     end = std::min(end, blocks.end);
     if (end > blocks.begin) function(BlockRange{std::exchange(blocks.begin, end), end}, operation);
@@ -34,6 +35,21 @@ void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange b
       emit_up_to(whiteouts.end, IoOperation::kWhiteout);
     }
   }
+  // A write does not wait for the parent, so it hides all of it but the holes that are known.
+  const auto hide_up_to = [&](uint64_t end) {
+    while (blocks.begin < std::min(end, parent_end)) {
+      MarkCovered("client.whiteout_of_repeated_zeros");
+      emit_up_to(std::min({end, parent_end, blocks.begin + kMaxWhiteoutBlocks}),
+                 IoOperation::kWhiteout);
+    }
+  };
+  if (request.parent_holes != nullptr) {
+    for (const BlockRange hole : request.parent_holes->GetHoles(segment)) {
+      hide_up_to(hole.begin);
+      emit_up_to(hole.end, IoOperation::kZero);
+    }
+  }
+  if (request.kind != Request::Kind::kZero) hide_up_to(blocks.end);
   emit_up_to(blocks.end, IoOperation::kZero);
 }
 
@@ -72,6 +88,12 @@ void ReplicationStage::IssueWrite(Request& request) {
   if (request.RepeatsZeros()) {
     request.unissued_blocks = whole;
     request.are_unissued_blocks_zeroed = false;
+    if (clone_reader_.HasParent()) {
+      request.parent_holes = std::make_shared<ParentHoles>();
+      geometry_.ForEachSegment(whole, [&](uint32_t segment, BlockRange blocks) {
+        request.parent_holes->StartQuery(clone_reader_, segment, blocks);
+      });
+    }
     return IssueRepeatedZeros(request);
   }
   const Overlap part = GetOverlap(request, whole);
@@ -110,8 +132,9 @@ void ReplicationStage::IssueBlocks(Request& request, BlockRange blocks, ByteSpan
       segments_[segment].Write(
           {range, request.layer, part_data, BeginWritePart(request), &request, operation});
     };
-    part_data.empty() ? ForEachZeroOperation(request, segment, part, send)
-                      : send(part, IoOperation::kWrite);
+    if (!part_data.empty()) return send(part, IoOperation::kWrite);
+    ForEachZeroOperation(request, segment, part, clone_reader_.ClipToParent(segment, part).end,
+                         send);
   };
   const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
     if (request.missing_parts.empty()) return write(segment, part, part_data);

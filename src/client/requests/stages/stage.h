@@ -25,10 +25,6 @@ struct StageContext {
   RequestStages& stages;
 };
 
-inline Status MakeTakeoverError() {
-  return absl::AbortedError("another gateway took over the disk during the write");
-}
-
 // A stage passes a request on by calling another one. That call may finish the request, so the
 // caller must not use it afterwards.
 class Stage {

@@ -1,6 +1,8 @@
 #include "client/requests/stages/trim_stage.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 
 #include "base/coverage.h"
 #include "client/requests/stages/request_stages.h"
@@ -30,7 +32,7 @@ void TrimStage::PrepareTrim(Request& request) {
 // A replica that lacks older data keeps a tombstone for each zeroed range, so scattered trims would
 // take space in proportion to the disk's virtual size. Zeroing a hole changes nothing, and is not
 // sent then. A range that is too long for one query is sent: its tombstones are one run. So is
-// any trim of a segment whose other replicas may all have missed the trim that made the hole.
+// any trim of a hole that only one server may have.
 bool TrimStage::NeedsHoleQuery(const Request& request) const {
   const auto has_gap = [](const ReplicaEntry& entry) {
     return entry.IsInWriteSet() && (!entry.IsCurrent() || entry.IsMerging());
@@ -39,13 +41,29 @@ bool TrimStage::NeedsHoleQuery(const Request& request) const {
   bool must_send = false;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
     must_send |= blocks.GetCount() > kMaxExtentQueryBlocks;
-    const SegmentConfig& config = segments_[segment].GetView().config;
-    if (std::ranges::none_of(config.replicas, has_gap)) return;
-    keeps_tombstones = true;
-    must_send |=
-        !config.is_covered && std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent) < 2;
+    const SegmentView& view = segments_[segment].GetView();
+    keeps_tombstones |= std::ranges::any_of(view.config.replicas, has_gap);
   });
-  return keeps_tombstones && !must_send;
+  return keeps_tombstones && !must_send && HasSecondCopyOfHoles(request);
+}
+
+// A trim that an earlier owner left on one replica is a hole there, so only this owner's configs
+// count. A seal, which every change of owner needs, ends the state kReplaced.
+bool TrimStage::HasSecondCopyOfHoles(const Request& request) const {
+  bool has_second_copy = true;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange /*blocks*/) {
+    const SegmentView& view = segments_[segment].GetView();
+    const SegmentConfig& config = view.config;
+    if (config.is_covered && std::ranges::any_of(config.replicas, &ReplicaEntry::IsReplaced))
+      return;
+    std::set<std::string_view> servers;
+    for (const ReplicaEntry& entry : config.replicas) {
+      if (entry.IsCurrent())
+        servers.insert(context_.GetLink(view.GetAddress(entry)).GetServerName());
+    }
+    has_second_copy &= servers.size() >= kMinCopyCount;
+  });
+  return has_second_copy;
 }
 
 void TrimStage::IssueHoleQuery(Request& request) {

@@ -14,6 +14,7 @@ class TrimStage : Stage {
 
  private:
   bool NeedsHoleQuery(const Request& request) const;
+  bool HasSecondCopyOfHoles(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
   void FindWhiteouts(Request& request);

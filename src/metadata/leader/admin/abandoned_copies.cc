@@ -22,14 +22,13 @@ void AddCleanupRequests(const pb::DiskRecord& disk, const std::string& gateway,
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
     if (std::ranges::count(snapshot.attachments(), gateway) == 0) continue;
     add_detach(disk.name() + "@" + snapshot.name());
-    if (snapshot.name() != gateway) continue;
+    if (snapshot.name() != gateway || snapshot.layer() == disk.restore().undo_layer()) continue;
     pb::AdminRequest::DeleteSnapshot& deletion = *requests.emplace_back().mutable_delete_snapshot();
     deletion.set_disk(disk.name());
     deletion.set_snapshot(gateway);
   }
-  if (disk.name() != gateway) return;
-  if (std::ranges::count(disk.attachments(), gateway) != 0) add_detach(gateway);
-  requests.emplace_back().mutable_delete_disk()->set_name(gateway);
+  if (std::ranges::count(disk.attachments(), gateway) != 0) add_detach(disk.name());
+  if (disk.name() == gateway) requests.emplace_back().mutable_delete_disk()->set_name(gateway);
 }
 
 // The deletion of a disk is Unavailable until its owner has been revoked.
@@ -51,13 +50,11 @@ Task<Status> RemoveAbandonedCopies(LeaderContext& context, GatewaySessions& gate
   std::vector<pb::AdminRequest> requests;
   for (const auto& [name, gateway] : context.state.gateways) {
     if (!gateway.uri_template().empty() || !IsTemporaryGatewayName(name) ||
-        gateways.FindSession(name, 0) != nullptr ||
         gateways.GetSilence(name, 0) < kAbandonedCopyTimeout) {
       continue;
     }
     for (const DiskId id : context.state.GetGatewayDisks(name)) {
-      const pb::DiskRecord& disk = context.state.disks.at(id).record;
-      if (disk.restore().gateway() != name) AddCleanupRequests(disk, name, requests);
+      AddCleanupRequests(context.state.disks.at(id).record, name, requests);
     }
   }
   Status status;

@@ -11,6 +11,7 @@
 #include "metadata/commands/restore_commands.h"
 #include "metadata/leader/admin/client_listing.h"
 #include "metadata/leader/admin/removal_checks.h"
+#include "metadata/leader/admin/request_keys.h"
 #include "metadata/leader/admin/server_trust.h"
 #include "metadata/leader/admin/snapshot_usage.h"
 #include "metadata/leader/capacity/capacity_admission.h"
@@ -19,7 +20,9 @@
 #include "metadata/leader/sessions/node_queries.h"
 #include "metadata/recovery/backup.h"
 #include "protocol/error_codes.h"
+#include "protocol/metadata_members.h"
 #include "protocol/new_snapshots.h"
+#include "protocol/required_feature.h"
 
 namespace petal {
 namespace {
@@ -133,15 +136,53 @@ Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
   co_return absl::OkStatus();
 }
 
+// Also those that have been renamed, or whose disks have.
+size_t CountFinishedSnapshots(const GlobalState& state, uint64_t key) {
+  size_t count = 0;
+  for (const auto& [id, disk] : state.disks) {
+    count += std::ranges::count_if(disk.record.snapshots(), [&](const auto& snapshot) {
+      return snapshot.idempotency_key() == key && !snapshot.is_pending();
+    });
+  }
+  return count;
+}
+
+// A group finishes in one command, but a metadata recovery takes each disk's record separately.
+Status CheckGroupIsWhole(const GlobalState& state, const pb::AdminRequest& request) {
+  const size_t member_count = request.create_snapshot_group().members_size();
+  if (member_count == 0 || state.HasSeenKey(request.idempotency_key())) return absl::OkStatus();
+  const size_t count = CountFinishedSnapshots(state, request.idempotency_key());
+  if (count == 0 || count >= member_count) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("only {} of the {} snapshots of this request exist, as after a metadata "
+                  "recovery; delete them, and create the group again",
+                  count, member_count));
+}
+
+// Returns whether a request with a remembered key has nothing to wait for or to report.
+bool IsCompleteOnceRemembered(const pb::AdminRequest& request) {
+  return request.has_set_disk() || request.has_drain_server() || request.has_revoke_credentials() ||
+         request.has_replace_metadata_server() || !ListNewSnapshots(request).empty();
+}
+
 }  // namespace
 
 Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  PETAL_CO_RETURN_IF_ERROR(
+      CheckFeatureLevel(GetRequiredFeature(request), context_.state.feature_level));
+  PETAL_CO_RETURN_IF_ERROR(CheckNotUndone(context_.state, request));
+  PETAL_CO_RETURN_IF_ERROR(CheckGroupIsWhole(context_.state, request));
   if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
   Status status = AnswerQuery(request, *response.mutable_admin());
-  if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());
+  if (absl::IsUnimplemented(status)) {
+    Task<Status> change = IsRepeatable(context_.state, request)
+                              ? DispatchOnce(request, *response.mutable_admin())
+                              : Dispatch(request, *response.mutable_admin());
+    status = co_await change;
+  }
   if (!status.ok()) co_return status;
   if (request.show_disk().lists_clients()) {
     pb::DiskInfo& disk = *response.mutable_admin()->mutable_disks(0);
@@ -179,6 +220,40 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
     return absl::UnimplementedError("not a query");
   }
   return absl::OkStatus();
+}
+
+Task<Status> AdminService::DispatchOnce(const pb::AdminRequest& request,
+                                        pb::AdminResponse& response) {
+  const GlobalState& state = context_.state;
+  const uint64_t key = request.idempotency_key();
+  response.set_is_repetition(state.HasSeenKey(key) || (!ListNewSnapshots(request).empty() &&
+                                                       CountFinishedSnapshots(state, key) != 0));
+  if (!response.is_repetition()) {
+    if (request.has_replace_metadata_server())
+      PETAL_CO_RETURN_IF_ERROR(co_await AdmitReplacement(request));
+    PETAL_CO_RETURN_IF_ERROR(co_await Dispatch(request, response));
+    co_return co_await RememberKey(context_, key, request);
+  }
+  if (IsCompleteOnceRemembered(request)) co_return absl::OkStatus();
+  Status status;
+  if (request.has_add_device()) {
+    status = DescribeServer(request.add_device().name(), response);
+  } else {
+    status = co_await Dispatch(request, response);
+  }
+  // An attachment that has ended has no URI to report.
+  if (!absl::IsNotFound(status) || request.has_attach_disk()) co_return status;
+  response.set_is_object_gone(true);
+  co_return absl::OkStatus();
+}
+
+// The replacement is no command of the state machine, and can end this leadership.
+Task<Status> AdminService::AdmitReplacement(const pb::AdminRequest& request) {
+  const uint64_t start_key = GetStartKey(request);
+  if (context_.state.HasSeenKey(start_key)) co_return absl::OkStatus();
+  PETAL_CO_RETURN_IF_ERROR(CheckIsMetadataServer(reporter_.DescribeCluster(),
+                                                 request.replace_metadata_server().old_address()));
+  co_return co_await RememberKey(context_, start_key, request);
 }
 
 Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {
@@ -282,6 +357,11 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
     // Only a command that has ended is taken over.
     if (gateways_.IsConnected(disk.record.restore().gateway(), disk.record.id()))
       PETAL_CO_RETURN_IF_ERROR(CheckNoRestore(disk));
+  }
+  // Otherwise a repeated detach would find no disk, and so no owner to wait for.
+  if (const DiskState* disk = context_.state.FindDisk(request.rename_disk().name())) {
+    PETAL_CO_RETURN_IF_ERROR(CheckReleased(disk->record));
+    PETAL_CO_RETURN_IF_ERROR(CheckFenced(*disk));
   }
   // The check is not in the replicated command, so that earlier releases do not diverge.
   if (request.has_publish_disk()) {
@@ -396,9 +476,12 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
 
 Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
   const pb::AdminRequest::DetachDisk& detach = request.detach_disk();
-  PETAL_CO_RETURN_IF_ERROR(CheckRemainingAttachment(context_.state, detach));
-  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
-  if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
+  if (!context_.state.HasSeenKey(request.idempotency_key()))
+    PETAL_CO_RETURN_IF_ERROR(CheckRemainingAttachment(context_.state, detach));
+  const Status status = co_await Commit(request);
+  if (GetDiskName(detach.name()) != detach.name()) co_return status;
+  // An earlier command may have removed the attachment and timed out, so NotFound waits too.
+  if (!absl::IsNotFound(status)) PETAL_CO_RETURN_IF_ERROR(status);
   const auto check = [&](const DiskState& disk) {
     if (disk.record.owner() != detach.gateway() || !disk.record.release_requested()) {
       if (disk.IsFenced() || reporter_.IsAvailable(disk)) return CheckFenced(disk);
@@ -410,7 +493,8 @@ Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
     return absl::UnavailableError(
         fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
   };
-  co_return co_await WaitForDisk(detach.name(), check);
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(detach.name(), check));
+  co_return status;
 }
 
 Task<Status> AdminService::DetachIfUnused(const pb::AdminRequest& conditional_request) {
@@ -419,9 +503,8 @@ Task<Status> AdminService::DetachIfUnused(const pb::AdminRequest& conditional_re
   pb::AdminRequest request = conditional_request;
   *request.mutable_detach_disk() = detach;
   PETAL_CO_RETURN_IF_ERROR(RequireFeatureLevel(state, kFeatureLevelV06, "--if-unused"));
-  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
-                            PrepareAdminCommand(state, MakeAdminCommand(request).admin()));
-  if (!mutation) co_return co_await Detach(request);
+  const StatusOr<Mutation> mutation = PrepareAdminCommand(state, MakeAdminCommand(request).admin());
+  if (!mutation.ok() || !*mutation) co_return co_await Detach(request);
   const DiskId disk = state.FindDisk(GetDiskName(detach.name()))->record.id();
   co_return co_await RunWithoutClients(context_, gateways_, disk, detach, Detach(request));
 }
@@ -538,6 +621,8 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
         AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(context_, monitor_, reporter_, store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
+  for (const StoreId store : state.server_stores.at(server->id()))
+    membership_.GetEarlyEvacuation().SkipDelayOfPeers(store);
   if (stores.empty() || server->is_draining()) co_return status;
   std::string event = fmt::format("an operator expelled {}", name);
   PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));

@@ -30,6 +30,11 @@ class AdminService {
   StatusReporter& GetReporter() { return reporter_; }
 
  private:
+  // As Dispatch, for a request that has a --request-id.
+  Task<Status> DispatchOnce(const pb::AdminRequest& request, pb::AdminResponse& response);
+  // Makes GlobalState::HasSeenKey true for `key`.
+  // Refuses an address that was no member when `request` first arrived.
+  Task<Status> AdmitReplacement(const pb::AdminRequest& request);
   Task<Status> Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response);
   // Returns Unimplemented for a request that changes something.
   Status AnswerQuery(const pb::AdminRequest& request, pb::AdminResponse& response) const;

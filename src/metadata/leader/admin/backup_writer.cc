@@ -20,9 +20,16 @@ constexpr Duration kIntervalPerByte = 20us;
 
 // A change of this value starts a backup after the minimum interval.
 auto SummarizeDirectory(const GlobalState& state) {
-  return std::tuple(state.last_store_id, state.stores.size(), state.last_disk_id,
-                    state.disks.size(), state.revoked_serials.size(),
-                    state.absent_replicas.GetConflicts().size());
+  // A recovery waits for the gateways as witnesses, but for no library client.
+  const auto gateway_count = std::ranges::count_if(
+      state.gateways, [](const auto& entry) { return !entry.second.uri_template().empty(); });
+  // A recovery counts a device as missing if its rollback is newer than the backup.
+  Epoch rollback_epoch = 0;
+  for (const auto& [id, boot] : state.store_boots)
+    rollback_epoch = std::max(rollback_epoch, boot.trusted_since);
+  return std::tuple(gateway_count, rollback_epoch, state.last_store_id, state.stores.size(),
+                    state.last_disk_id, state.disks.size(), state.revoked_serials.size(),
+                    state.absent_replicas.GetConflicts().size(), state.feature_level);
 }
 
 size_t CountConnectedServers(const ServerSessions& servers) {
@@ -35,8 +42,9 @@ size_t CountConnectedServers(const ServerSessions& servers) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
-    : context_(context), servers_(servers) {
+BackupWriter::BackupWriter(LeaderContext& context, const StoreMonitor& monitor,
+                           ServerSessions& servers)
+    : context_(context), monitor_(monitor), servers_(servers) {
   tasks_.Spawn(RunBackups());
 }
 
@@ -77,8 +85,8 @@ Task<> BackupWriter::RunBackups() {
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
     const Epoch epoch = state.epoch;
     copy_count = co_await WriteCopies(backup, epoch);
+    AnswerRequests(epoch, /*is_saved=*/copy_count != 0);
     if (copy_count == 0) {
-      AnswerRequests(epoch, /*is_saved=*/false);
       co_await Sleep(context_.node.loop, kFailureDelay);
       continue;
     }
@@ -100,6 +108,7 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     const Status status = co_await WriteCopy(store, backup, epoch);
     if (!status.ok()) continue;
     used_servers.insert(server);
+    if (used_servers.size() < 2) continue;
     saved_epoch_ = epoch;
     AnswerRequests(epoch, /*is_saved=*/true);
   }
@@ -113,7 +122,7 @@ StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,
   for (const auto& [id, store] : context_.state.stores) {
     const ServerId server = store.record.server();
     if (tried_stores.contains(id) || used_servers.contains(server) || store.record.is_expelled() ||
-        servers_.FindSession(id) == nullptr) {
+        servers_.FindSession(id) == nullptr || monitor_.IsDown(id)) {
       continue;
     }
     const auto shares_rack = [&](ServerId other) {

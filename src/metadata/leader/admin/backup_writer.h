@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "metadata/leader/membership/store_monitor.h"
 #include "metadata/leader/sessions/server_sessions.h"
 
 namespace petal {
@@ -11,16 +12,17 @@ namespace petal {
 // Keeps a recent backup of the global state on stores in several racks.
 class BackupWriter {
  public:
-  BackupWriter(LeaderContext& context, ServerSessions& servers);
+  BackupWriter(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers);
 
-  // Yields whether a store has made a backup durable that contains the present state.
+  // Yields whether a backup with the present state is durable, once two servers have it or no
+  // further copy can be written.
   Future<bool> RequestBackup();
 
  private:
   // Completes the requests for states up to `epoch`.
   void AnswerRequests(Epoch epoch, bool is_saved);
   Task<> RunBackups();
-  // Returns the number of copies written.
+  // Returns the number of copies written. `backup` must be that of the present state.
   Task<size_t> WriteCopies(const std::string& backup, Epoch epoch);
   Task<Status> WriteCopy(StoreId store, const std::string& backup, Epoch epoch);
   // Returns 0 if every connected store is in `tried_stores` or on one of `used_servers`.
@@ -28,7 +30,9 @@ class BackupWriter {
                       const std::set<ServerId>& used_servers) const;
 
   LeaderContext& context_;
+  const StoreMonitor& monitor_;
   ServerSessions& servers_;
+  // Of the last backup that has reached two servers.
   Epoch saved_epoch_ = 0;
   // By the epoch to be saved.
   std::multimap<Epoch, std::function<void(bool)>> requests_;

@@ -1,9 +1,8 @@
 #include "metadata/leader/admin/command_confirmation.h"
 
 #include <algorithm>
-#include <optional>
 
-#include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/changed_disks.h"
 #include "metadata/rules/command_witnesses.h"
 
 namespace petal {
@@ -15,35 +14,11 @@ constexpr size_t kMaxAskedServerCount = 4;
 constexpr Duration kClientTimeout = 1s;
 constexpr Duration kLastVoteTimeout = 100ms;
 
-// Returns the name of the disk that `request` changes, "" if it changes another part of the global
-// state, and nothing if it needs no confirmation.
-std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
-  if (request.has_create_disk()) return request.create_disk().name();
-  if (request.has_resize_disk()) return request.resize_disk().name();
-  if (request.has_limit_disk()) return request.limit_disk().name();
-  if (request.has_set_disk()) return request.set_disk().name();
-  if (request.has_publish_disk()) return request.publish_disk().name();
-  if (const std::string& name = request.rename_disk().name(); GetDiskName(name) != name)
-    return GetDiskName(name);
-  if (request.has_rename_disk()) return request.rename_disk().new_name();
-  if (request.has_flatten_disk()) return request.flatten_disk().name();
-  if (request.has_delete_disk()) return request.delete_disk().name();
-  if (request.has_recover_disk()) return request.recover_disk().name();
-  if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
-  if (request.has_detach_disk()) return GetDiskName(request.detach_disk().name());
-  if (request.has_detach_unused_disk()) return GetDiskName(request.detach_unused_disk().name());
-  if (request.has_create_snapshot()) return request.create_snapshot().disk();
-  if (const auto& members = request.create_snapshot_group().members(); !members.empty())
-    return members.begin()->disk();
-  if (request.has_begin_restore()) return request.begin_restore().disk();
-  if (request.has_finish_restore()) return request.finish_restore().disk();
-  if (request.has_cancel_snapshot()) return request.cancel_snapshot().disk();
-  if (request.has_delete_snapshot()) return request.delete_snapshot().disk();
-  if (request.has_revoke_credentials() || request.has_drain_server() ||
-      request.has_drain_device() || request.has_remove_server()) {
-    return "";
-  }
-  return std::nullopt;
+// Returns whether `request` changes a part of the global state that is no disk, and that a metadata
+// recovery must keep.
+bool ChangesMembership(const pb::AdminRequest& request) {
+  return request.has_revoke_credentials() || request.has_drain_server() ||
+         request.has_drain_device() || request.has_remove_server();
 }
 
 std::vector<StoreId> ListDiskStores(const GlobalState& state, const std::string& name) {
@@ -54,6 +29,18 @@ std::vector<StoreId> ListDiskStores(const GlobalState& state, const std::string&
     for (const ReplicaEntry& entry : segment.config.replicas) stores.push_back(entry.store);
   }
   return stores;
+}
+
+// Returns the disks that have a snapshot of the request with `idempotency_key`.
+std::vector<std::string> ListGroupMembers(const GlobalState& state, uint64_t idempotency_key) {
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : state.disks) {
+    if (std::ranges::count(disk.record.snapshots(), idempotency_key,
+                           &pb::SnapshotRecord::idempotency_key) != 0) {
+      names.push_back(disk.record.name());
+    }
+  }
+  return names;
 }
 
 // Returns connected stores among `candidates`, each on another server.
@@ -68,6 +55,14 @@ std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& s
     if (stores.size() == kMaxAskedServerCount) break;
   }
   return stores;
+}
+
+// Returns whether two servers have a connected store.
+bool HasTwoServers(const LeaderContext& context, const StoreMonitor& monitor,
+                   ServerSessions& sessions) {
+  std::vector<StoreId> candidates;
+  for (const auto& [id, store] : context.state.stores) candidates.push_back(id);
+  return ChooseStores(monitor, sessions, candidates).size() >= 2;
 }
 
 // Yields whether `count` of `stores`, a result of ChooseStores, have made their updates durable.
@@ -121,8 +116,16 @@ Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.
   bool is_confirmed = context.state.stores.empty();
-  if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
+  // A recovery may lack any one server.
+  const size_t server_count = HasTwoServers(context, monitor, sessions) ? 2 : 1;
+  if (!is_confirmed)
+    is_confirmed = co_await RequestConfirmation(context, sessions, stores, server_count);
   if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
+  // Full devices take no backup.
+  if (!is_confirmed) {
+    is_confirmed = co_await RequestConfirmation(context, sessions,
+                                                ChooseStores(monitor, sessions, candidates), 1);
+  }
   if (!is_confirmed) {
     co_return absl::UnavailableError(
         "the change is committed, but no storage server has confirmed it; check `petal status`");
@@ -151,21 +154,39 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      std::shared_ptr<Channel> client, pb::AdminRequest request,
                                      Task<CallResult> handler) {
   const GlobalState& state = context.state;
-  const std::optional<std::string> disk_name = GetChangedDiskName(request);
-  if (!disk_name) co_return co_await handler;
+  std::vector<std::string> disk_names = ListChangedDisks(request);
+  if (disk_names.empty() && !ChangesMembership(request)) {
+    CallResult result = co_await handler;
+    // These requests must work without storage servers, so only their keys are saved, if possible.
+    if (result.ok() && request.has_request_id() && state.HasSeenKey(request.idempotency_key())) {
+      const bool is_saved = co_await backups.RequestBackup();
+      if (!is_saved) co_await RecordEpochOnWitnesses(context, monitor, sessions, 1);
+    }
+    co_return result;
+  }
+  const std::string disk_name = disk_names.empty() ? "" : disk_names.front();
   const CallResult answer = co_await client->Call(
       MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
   if (!answer.ok())
     co_return absl::UnavailableError("the request was delayed, and is not executed");
-  std::vector<StoreId> candidates = ListDiskStores(state, *disk_name);
+  // If an earlier attempt has deleted the disk, its stores are unknown, and a backup confirms it.
+  std::vector<StoreId> candidates;
+  if (!state.HasSeenKey(request.idempotency_key())) candidates = ListDiskStores(state, disk_name);
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
-  for (int index = 1; index < request.create_snapshot_group().members_size(); ++index) {
-    const std::string& name = request.create_snapshot_group().members(index).disk();
-    PETAL_CO_RETURN_IF_ERROR(co_await ConfirmDiskRecord(context, monitor, sessions, backups, name));
+  // A cancellation names one member, and its success reports the whole group as created.
+  if (request.has_cancel_snapshot()) {
+    const std::vector<std::string> members = ListGroupMembers(state, request.idempotency_key());
+    bool is_saved = members.size() < 2;
+    if (!is_saved) is_saved = co_await backups.RequestBackup();
+    if (!is_saved) disk_names.insert(disk_names.end(), members.begin(), members.end());
   }
-  if (!request.has_delete_disk()) candidates = ListDiskStores(state, *disk_name);
+  for (size_t index = 1; index < disk_names.size(); ++index) {
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await ConfirmDiskRecord(context, monitor, sessions, backups, disk_names[index]));
+  }
+  if (!request.has_delete_disk()) candidates = ListDiskStores(state, disk_name);
   // Every store records revocations.
   if (request.has_revoke_credentials() && ChooseStores(monitor, sessions, candidates).empty()) {
     for (const auto& [id, store] : state.stores) candidates.push_back(id);

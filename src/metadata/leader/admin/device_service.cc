@@ -157,6 +157,11 @@ Task<Status> DeviceService::RemoveDevice(const pb::AdminRequest& request) {
       context_.state.feature_level < kFeatureLevelV06) {
     co_return status;
   }
+  // After a repetition, the label can belong to a newer device.
+  if (status.ok() && FindDevice(context_.state, request.remove_server().name(),
+                                request.remove_server().device()) != nullptr) {
+    co_return status;
+  }
   // The server may also have a device that has never opened, or that was removed in its absence.
   pb::Request call;
   call.set_release_device(request.remove_server().device());

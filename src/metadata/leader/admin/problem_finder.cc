@@ -6,6 +6,7 @@
 
 #include "base/parse.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/restore_commands.h"
 #include "metadata/disk_ranges.h"
 #include "metadata/leader/membership/straggler_policy.h"
 #include "protocol/fill_limits.h"
@@ -130,6 +131,7 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
   for (const auto& [id, server] : state.servers) AddServerProblems(server, problems);
   AddSpaceProblems(problems);
   AddGatewayProblems(problems);
+  AddUnfinishedRestores(problems);
   AddDamagedBlocks(context_, problems);
   AddConflictingHistories(state, problems);
   AddRackConflicts(state, problems);
@@ -240,6 +242,19 @@ void ProblemFinder::AddGatewayProblems(ProblemSet& problems) const {
         add_if_attached(snapshot, disk.name() + "@" + snapshot.name());
       }
     }
+  }
+}
+
+void ProblemFinder::AddUnfinishedRestores(ProblemSet& problems) const {
+  for (const auto& [id, disk] : context_.state.disks) {
+    const pb::SnapshotRecord* undo = FindUndoSnapshot(disk);
+    const std::string& gateway = disk.record.restore().gateway();
+    if (undo == nullptr || gateways_.IsConnected(gateway, id) ||
+        gateways_.MayStillRegister(gateway, id)) {
+      continue;
+    }
+    problems.insert(
+        {.kind = kRestoreUnfinished, .disk = disk.record.name(), .detail = undo->name()});
   }
 }
 

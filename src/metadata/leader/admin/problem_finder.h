@@ -35,6 +35,7 @@ class ProblemFinder {
   void AddServerProblems(const pb::ServerRecord& server, ProblemSet& problems) const;
   void AddSpaceProblems(ProblemSet& problems) const;
   void AddGatewayProblems(ProblemSet& problems) const;
+  void AddUnfinishedRestores(ProblemSet& problems) const;
 
   LeaderContext& context_;
   const StoreMonitor& monitor_;

@@ -110,10 +110,15 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   return state.IsSettled(id) ? Health::kOk : Health::kRebalancing;
 }
 
+Health StatusReporter::GetDamageHealth(SegmentId id) const {
+  return context_.damage.FindDamage(id) ? Health::kDegraded : Health::kOk;
+}
+
 Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
   Health health = Health::kOk;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-    health = std::max(health, GetSegmentHealth({disk.record.id(), index}));
+    const SegmentId id{disk.record.id(), index};
+    health = std::max({health, GetSegmentHealth(id), GetDamageHealth(id)});
   }
   return health;
 }
@@ -132,6 +137,8 @@ absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
   for (auto id = unsettled.FindFrom({}); id; id = unsettled.FindFrom({id->disk + 1, 0})) {
     if (context_.state.disks.contains(id->disk)) affected_disks.insert(id->disk);
   }
+  for (const DamageReports::Damage& damage : context_.damage.ListDamagedSegments())
+    affected_disks.insert(damage.segment.disk);
   for (const auto& [id, store] : context_.state.stores) {
     if (affected_disks.size() >= context_.state.disks.size()) break;
     if (monitor_.IsUp(id) && !reconciler_.IsMarked(id)) continue;
@@ -287,7 +294,7 @@ void StatusReporter::CountAffectedDisk(DiskCounts& counts) const {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
     ++counts.counts_by_health[static_cast<int>(health)];
-    counts.health = std::max(counts.health, health);
+    counts.health = std::max({counts.health, health, GetDamageHealth(id)});
     if (health == Health::kOk) continue;
     if (health == Health::kDegraded && CountCurrentCopies(id) < kMinCopyCount) {
       ++counts.single_copy_count;

@@ -69,6 +69,8 @@ class StatusReporter {
 
   // Counts the servers that have a current replica in use.
   uint32_t CountCurrentCopies(SegmentId id) const;
+  // A segment can have all its copies, and still a block without an intact one.
+  Health GetDamageHealth(SegmentId id) const;
   Health GetDiskHealth(const DiskState& disk) const;
   // The fewest of any segment. `health` is that of the disk.
   uint32_t CountCurrentCopies(const DiskState& disk, Health health) const;

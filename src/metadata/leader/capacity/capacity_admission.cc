@@ -13,18 +13,18 @@
 namespace petal {
 namespace {
 
-// The devices that are up and not leaving, and the stores that are down or drained.
+// The devices that the planner may use, and the stores that are down, in maintenance or drained.
 struct RemainingDevices {
   double capacity_bytes = 0;
   std::set<ServerId> servers;
   std::set<StoreId> excluded_stores;
 };
 
-RemainingDevices FindRemainingDevices(const LeaderContext& context, const StoreMonitor& monitor,
+RemainingDevices FindRemainingDevices(const LeaderContext& context,
                                       const std::set<StoreId>& drained_stores) {
   RemainingDevices remaining{.excluded_stores = drained_stores};
   for (const auto& [id, store] : context.placement.stores) {
-    if (monitor.IsDown(id) || IsStoreDraining(context.state.stores.at(id).record))
+    if (!store.is_up || IsStoreDraining(context.state.stores.at(id).record))
       remaining.excluded_stores.insert(id);
     if (store.is_leaving || remaining.excluded_stores.contains(id)) continue;
     remaining.capacity_bytes += static_cast<double>(store.capacity_bytes);
@@ -38,7 +38,7 @@ Status AdmitStoreDrain(LeaderContext& context, const StoreMonitor& monitor,
                        const std::set<StoreId>& stores, const std::string& subject,
                        const char* kind) {
   PETAL_RETURN_IF_ERROR(monitor.CheckKnowsAllStores());
-  const RemainingDevices remaining = FindRemainingDevices(context, monitor, stores);
+  const RemainingDevices remaining = FindRemainingDevices(context, stores);
   for (const auto& [id, disk] : context.state.disks) {
     if (disk.GetCopyCount() == kMinCopyCount || remaining.servers.size() >= kMaxCopyCount) continue;
     return absl::FailedPreconditionError(
@@ -49,7 +49,8 @@ Status AdmitStoreDrain(LeaderContext& context, const StoreMonitor& monitor,
   const SpaceLedger::Totals& totals = context.space.GetTotals();
   const UsableCapacity capacity =
       ComputeUsableCapacity(context.state, 0, remaining.excluded_stores, totals.mean_copy_count);
-  if (totals.data_bytes <= std::min(kMaxFill * remaining.capacity_bytes, capacity.usable_bytes)) {
+  if (totals.data_bytes <=
+      std::min(kMaxWriteFill * remaining.capacity_bytes, capacity.usable_bytes)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(
@@ -70,7 +71,7 @@ Status AdmitDeviceDrain(LeaderContext& context, const StoreMonitor& monitor,
   const std::string subject =
       fmt::format("device {} of {}", device.label(), context.state.GetServerOf(device.id()).name());
   if (!context.state.disks.empty() &&
-      FindRemainingDevices(context, monitor, {device.id()}).servers.size() < kMinCopyCount) {
+      FindRemainingDevices(context, {device.id()}).servers.size() < kMinCopyCount) {
     return absl::FailedPreconditionError(fmt::format(
         "without {}, too few servers are left for two copies; add a device first", subject));
   }
@@ -84,7 +85,7 @@ Status AdmitConversion(LeaderContext& context, const StoreMonitor& monitor,
   const DiskState& disk = *state.FindDisk(request.name());
   if (request.copy_count() <= disk.GetCopyCount()) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor.CheckKnowsAllStores());
-  const RemainingDevices remaining = FindRemainingDevices(context, monitor, {});
+  const RemainingDevices remaining = FindRemainingDevices(context, {});
   if (remaining.servers.size() < request.copy_count()) {
     return absl::FailedPreconditionError(
         fmt::format("{0} copies need {0} storage servers that are up and not leaving, but the "

@@ -375,9 +375,16 @@ double SpaceLedger::GetMaxWriteFill() const {
 }
 
 bool SpaceLedger::FitsUsableCapacity(const Demands& demands) {
-  double total_bytes = GetTotals().data_bytes;
-  for (const auto& [store, byte_count] : demands) total_bytes += byte_count;
-  return total_bytes <= totals_.capacity.usable_bytes * (has_all_reports_ ? 1 : 1 - kEstimateError);
+  const auto get_free_bytes = [&] {
+    double total_bytes = GetTotals().data_bytes;
+    for (const auto& [store, byte_count] : demands) total_bytes += byte_count;
+    return totals_.capacity.usable_bytes * (has_all_reports_ ? 1 : 1 - kEstimateError) -
+           total_bytes;
+  };
+  // The totals omit `changed_bytes_`, which can decide the answer.
+  if (const double free_bytes = get_free_bytes(); std::abs(free_bytes) < changed_bytes_)
+    quota_expiry_ = {};
+  return get_free_bytes() >= 0;
 }
 
 bool SpaceLedger::FitsWriteLimits(const Demands& demands) {

@@ -20,21 +20,40 @@ bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers,
   const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
   const Time now = context_.GetTime();
   bool has_changed = false;
+  std::erase_if(undelayed_stores_, [&](StoreId id) { return !monitor_.IsDown(id); });
   for (auto& [id, store] : context_.placement.stores) {
-    const bool is_overdue = held_servers.contains(store.server)
-                                ? failed_stores.contains(id)
-                                : monitor_.GetExclusions(id).GetUnplannedAbsence(now) > delay;
+    const bool is_undelayed = undelayed_stores_.contains(id);
+    const bool is_overdue =
+        held_servers.contains(store.server)
+            ? failed_stores.contains(id)
+            : is_undelayed || monitor_.GetExclusions(id).GetUnplannedAbsence(now) > delay;
     const bool is_lost = !store.is_leaving && is_overdue && up_server_count >= kMinUpServerCount;
     if (std::exchange(store.is_presumed_lost, is_lost) == is_lost) continue;
     has_changed = true;
     if (!is_lost) continue;
     MarkCovered("metadata.early_evacuation");
     evacuated_stores_.insert(id);
+    const std::string cause = is_undelayed ? "are down and delay a removal"
+                                           : fmt::format("failed {:g} s ago", ToSeconds(delay));
     context_.log.AddRecurringEvent(
-        fmt::format("devices of {} failed {:g} s ago; their data is re-mirrored unless they return",
-                    context_.state.GetServerOf(id).name(), ToSeconds(delay)));
+        fmt::format("devices of {} {}; their data is re-mirrored unless they return",
+                    context_.state.GetServerOf(id).name(), cause));
   }
   return has_changed;
+}
+
+void EarlyEvacuation::SkipDelayOfPeers(StoreId store) {
+  const GlobalState& state = context_.state;
+  // A pause or a clean stop must not start a re-mirroring.
+  const Duration min_absence = GetEvacuationDelay(context_.node.GetTiming()) / 8;
+  for (const SegmentId id : state.stores.at(store).segments) {
+    for (const StoreId home : state.GetHomes(id)) {
+      if (home != store && monitor_.IsDown(home) &&
+          monitor_.GetExclusions(home).GetUnplannedAbsence(context_.GetTime()) > min_absence) {
+        undelayed_stores_.insert(home);
+      }
+    }
+  }
 }
 
 FormerHomes EarlyEvacuation::TakeFormerHomes() {
@@ -53,8 +72,11 @@ FormerHomes EarlyEvacuation::TakeFormerHomes() {
           std::ranges::count_if(homes, is_new) != 1) {
         continue;
       }
+      const size_t home_index = std::ranges::find_if(homes, is_new) - homes.begin();
+      // A new third home may be a slot that has not moved, because a move shifts third homes.
+      if (home_index >= kMinCopyCount) continue;
       const HomeSlots slots = state.placement.disks.at(id.disk).GetHomeSlots(id.index);
-      former_homes[{id.disk, slots[std::ranges::find_if(homes, is_new) - homes.begin()]}] = store;
+      former_homes[{id.disk, slots[home_index]}] = store;
     }
     return true;
   });

@@ -19,6 +19,10 @@ class EarlyEvacuation {
   bool UpdateStores(const std::set<ServerId>& held_servers, const std::set<StoreId>& failed_stores,
                     size_t up_server_count);
 
+  // An operator removes `store`, whose replicas stay until their segments have all copies. So the
+  // stores that are down and share a segment with it are evacuated without the delay.
+  void SkipDelayOfPeers(StoreId store);
+
   // Returns the slots that have moved off the stores that came back since the last call, and whose
   // data those still hold.
   FormerHomes TakeFormerHomes();
@@ -28,6 +32,8 @@ class EarlyEvacuation {
   const StoreMonitor& monitor_;
   // They have been presumed lost, and have not come back as members since.
   std::set<StoreId> evacuated_stores_;
+  // They have been down since SkipDelayOfPeers.
+  std::set<StoreId> undelayed_stores_;
 };
 
 }  // namespace petal

@@ -296,8 +296,8 @@ void FailureDetector::ApplyVerdict(const Probe& probe, Verdict verdict) {
   const bool is_down =
       verdict == Verdict::kRefused || (is_proven && probe.report_time != Time::min());
   monitor_.Exclude(stores, is_down ? ExclusionReason::kDown : ExclusionReason::kIsolated, detail);
-  // The outage explains why it was late, so it need not pass any test when it returns.
-  monitor_.EndExclusion(stores, ExclusionReason::kSlow);
+  // An exit explains why it was late. Silence does not, because a congested link causes both.
+  if (verdict != Verdict::kSilent) monitor_.EndExclusion(stores, ExclusionReason::kSlow);
 }
 
 }  // namespace petal

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/authorization.h"
+
 namespace petal {
 namespace {
 
@@ -28,6 +30,23 @@ FeatureGate::FeatureGate(LeaderContext& context, const MemberFeatureLevels& memb
 Status FeatureGate::CheckPeer(const pb::Hello& peer) const {
   if (peer.role() == pb::ROLE_ADMIN) return absl::OkStatus();
   return CheckLevel(peer.name(), peer.feature_level());
+}
+
+Status FeatureGate::CheckAdminRequest(const pb::Hello& peer,
+                                      const pb::AdminRequest& request) const {
+  // 0.5.0 announces no gateway, but gives its name to temporary objects, and finally detaches it.
+  const std::string& detached_gateway = request.detach_disk().gateway();
+  const bool names_gateway = IsTemporaryGatewayName(request.create_disk().name()) ||
+                             IsTemporaryGatewayName(request.create_snapshot().snapshot()) ||
+                             (IsTemporaryGatewayName(detached_gateway) &&
+                              !context_.state.gateways.contains(detached_gateway));
+  // An attach without a name is TemporaryGateway::CheckMayAttach.
+  const bool needs_gateway =
+      names_gateway || request.has_begin_restore() ||
+      (request.has_attach_disk() && request.attach_disk().name().empty()) ||
+      request.flatten_disk().action() == pb::AdminRequest::FlattenDisk::ASSIGN_GATEWAY;
+  return needs_gateway ? CheckLevel("this `petal` command", peer.feature_level())
+                       : absl::OkStatus();
 }
 
 Status FeatureGate::CheckMember(const std::string& address) const {

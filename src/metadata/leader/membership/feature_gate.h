@@ -22,6 +22,8 @@ class FeatureGate {
   // Fails if `peer` is a node below the level that is or may be committed.
   Status CheckPeer(const pb::Hello& peer) const;
   // The same for the latest hello of the metadata server at `address`, if it has sent one.
+  // An older `petal` may give commands, but cannot run the gateway that some of them need.
+  Status CheckAdminRequest(const pb::Hello& peer, const pb::AdminRequest& request) const;
   Status CheckMember(const std::string& address) const;
 
   // The nodes that hold the level back, because they run an older release or are not connected.

@@ -61,7 +61,7 @@ Task<> MembershipManager::Run() {
       co_await RestoreLabels();
       co_await UpdateExpulsions();
       co_await fence_.RecordFencedStores();
-      co_await RecordFailureHistories();
+      co_await monitor_.RecordFailureHistories();
     }
     if (now >= planning_time_) co_await RunPlanner();
     if (now >= counter_time) {
@@ -252,13 +252,6 @@ Task<> MembershipManager::CommitPlacementChange(const PlacementChange& change, c
   pb::Command command;
   *command.mutable_placement() = EncodePlacementChange(change);
   const Status status = co_await context_.log.Commit(std::move(command));
-  status.IgnoreError();
-}
-
-Task<> MembershipManager::RecordFailureHistories() {
-  std::optional<pb::Command> command = monitor_.BuildHistoryCommand();
-  if (!command) co_return;
-  const Status status = co_await context_.log.Commit(*std::move(command));
   status.IgnoreError();
 }
 

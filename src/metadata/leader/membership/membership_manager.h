@@ -23,6 +23,7 @@ class MembershipManager {
   const std::set<ServerId>& GetHeldServers() const { return held_servers_; }
 
   ServerMaintenance& GetMaintenance() { return maintenance_; }
+  EarlyEvacuation& GetEarlyEvacuation() { return early_evacuation_; }
 
   // Held from planning a change of disks or rings until it is committed.
   Semaphore& GetPlacementLock() { return placement_lock_; }
@@ -41,7 +42,6 @@ class MembershipManager {
   Task<> RestoreLabels();
   Task<> RunPlanner();
   Task<> CommitPlacementChange(const PlacementChange& change, const char* event);
-  Task<> RecordFailureHistories();
   Task<> RecordCounters();
   void UpdateDiskSizes();
   void UpdatePlacementInput();

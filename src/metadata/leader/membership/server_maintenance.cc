@@ -75,7 +75,7 @@ bool ServerMaintenance::HasOtherCopy(SegmentId id, ServerId server) const {
     const StoreFacts store = monitor_.GetFacts(entry.store, id);
     return store.server != server && store.incarnation == entry.incarnation &&
            store.liveness == Liveness::kUp && !store.MustLeave() &&
-           !AwaitsMaintenanceStop(state, entry.store);
+           state.GetServerOf(entry.store).maintenance_epoch() == 0;
   });
 }
 
@@ -136,9 +136,9 @@ Status ServerMaintenance::AdmitMaintenance(const pb::ServerRecord& server) const
   }
   const Status status = CheckHoldsNoLastCopy(server);
   if (status.ok()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      GetMessage(status) +
-      "; start the servers that are down or in maintenance, and run `petal status --wait`");
+  return absl::FailedPreconditionError(GetMessage(status) +
+                                       "; start the servers that are down, end each other "
+                                       "maintenance with --end, and run `petal status --wait`");
 }
 
 bool ServerMaintenance::IsInWriteSet(ServerId server) const {

@@ -12,6 +12,17 @@ constexpr int kMaxAdvanceEndpointCount = 16;
 // A server may have restarted in a partition since an older verdict.
 constexpr Duration kMaxVerdictAge = 1s;
 
+// A later release answers the gateway's check_devices, which needs no leader.
+bool HasOnlyFailedDevices(const LeaderContext& context, const ServerSessions& servers,
+                          const std::string& address) {
+  const auto entry = servers.GetSessions().find(address);
+  if (entry == servers.GetSessions().end()) return false;
+  const ServerSession& session = entry->second;
+  return session.channel->GetPeer().feature_level() < kFeatureLevelV06 &&
+         session.device_failure_report_time >
+             context.GetTime() - 2 * context.node.GetTiming().heartbeat_interval;
+}
+
 }  // namespace
 
 pb::ServerReachability BuildServerReachability(const LeaderContext& context,
@@ -41,6 +52,7 @@ pb::ServerReachability BuildServerReachability(const LeaderContext& context,
       return context.GetTime() - monitor.GetExclusions(store).change_time < kMaxVerdictAge;
     };
     endpoint.set_has_just_failed(is_down && std::ranges::any_of(stores, has_new_verdict));
+    endpoint.set_has_only_failed_devices(HasOnlyFailedDevices(context, servers, address));
   }
   return report;
 }

@@ -228,6 +228,8 @@ void StoreMonitor::Exclude(const std::vector<StoreId>& stores, ExclusionReason r
     MarkCovered("metadata.maintenance");
   } else if (reason == kStopping) {
     for (const StoreId store : excluded) ReportOnlyCopies(store);
+    // This precedes the handover in the log, so a later leader knows that the stop was announced.
+    tasks_.Spawn(RecordFailureHistories());
   } else if (reason == kSlow) {
     context_.log.AddEvent(fmt::format("{} is bypassed: {}", name, detail));
   } else if (reason == kUnreachable) {
@@ -297,7 +299,7 @@ std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) con
                      server.name());
 }
 
-std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
+Task<> StoreMonitor::RecordFailureHistories() {
   pb::Command command;
   for (const auto& [id, store] : context_.state.stores) {
     const StoreExclusions& exclusions = GetExclusions(id);
@@ -310,8 +312,11 @@ std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
     const bool is_outage_recorded =
         unrecorded_time >= Duration::zero() &&
         (unrecorded_time < kOutageRecordInterval || store.record.is_expelled());
+    const bool is_announced =
+        outage == nullptr ? exclusions.Contains(kStopping) : outage->is_announced;
     if (!exclusions.is_known ||
-        (is_outage_recorded && recorded.recent_failure_count() == failure_count &&
+        (is_outage_recorded && recorded.is_outage_announced() == is_announced &&
+         recorded.recent_failure_count() == failure_count &&
          recorded.has_pending_delay() == exclusions.has_pending_delay)) {
       continue;
     }
@@ -321,9 +326,11 @@ std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
     entry.mutable_history()->set_recent_failure_count(failure_count);
     entry.mutable_history()->set_has_pending_delay(exclusions.has_pending_delay);
     entry.mutable_history()->set_outage_ms(outage_time / 1ms);
-    entry.mutable_history()->set_is_outage_announced(outage != nullptr && outage->is_announced);
+    entry.mutable_history()->set_is_outage_announced(is_announced);
   }
-  return command.has_failure_histories() ? std::optional(std::move(command)) : std::nullopt;
+  if (!command.has_failure_histories()) co_return;
+  const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
 }
 
 }  // namespace petal

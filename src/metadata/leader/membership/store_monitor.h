@@ -66,8 +66,8 @@ class StoreMonitor {
   // Ends the exclusions whose time is over, and those that a second copy cannot do without.
   void Tick();
 
-  // Returns a command with the failure histories that differ from the global state's, if any.
-  std::optional<pb::Command> BuildHistoryCommand() const;
+  // Commits the failure histories that differ from the global state's.
+  Task<> RecordFailureHistories();
 
  private:
   void AddOwnerReport(StoreId store, DiskId disk, StoreFacts& facts) const;
@@ -88,6 +88,7 @@ class StoreMonitor {
   std::vector<StoreId> up_stores_;
   // When the servers that have returned so far will have rejoined.
   Time join_end_time_;
+  TaskScope tasks_;
 };
 
 }  // namespace petal

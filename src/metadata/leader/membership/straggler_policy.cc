@@ -123,7 +123,14 @@ Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> 
   for (int timely_count = 0; timely_count < kConclusiveCount && !stores.empty();) {
     co_await Sleep(context_.node.loop, kRecoveryTestInterval);
     const int test_count = target.store == 0 ? PeerComparison::kPingSeriesLength : 1;
-    bool is_timely = co_await PassesTests(target, test_count);
+    // The server may have restarted at another address, and without some of its devices.
+    const auto live_store =
+        std::ranges::find_if(stores, [&](StoreId store) { return !monitor_.IsDown(store); });
+    if (live_store != stores.end()) std::iter_swap(stores.begin(), live_store);
+    bool is_timely = target.store != 0 || live_store != stores.end();
+    // A server that went down was no false alarm.
+    if (!is_timely && std::exchange(has_token, false)) budget_.ReturnToken(GetBudgetRate());
+    if (is_timely) is_timely = co_await PassesTests(target, test_count);
     if (is_timely && target.store == 0) {
       // Without load, a link with little bandwidth answers short pings in time.
       TestTarget transfer = target;
@@ -132,7 +139,6 @@ Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> 
     }
     timely_count = is_timely ? timely_count + 1 : 0;
     std::erase_if(stores, has_ended);
-    // The server may have restarted at another address.
     if (!stores.empty()) target.address = context_.state.GetAddress(stores.front());
   }
   monitor_.EndExclusion(stores, ExclusionReason::kSlow, "it is as fast as its peers");

@@ -70,7 +70,7 @@ void BatchPlanner::RunRules(PlannedSegment& segment) const {
   segment.is_config_confirmed =
       plan.kind == ChangePlan::Kind::kNone && IsConfigConfirmed(segment.id, facts);
   if (plan.kind == ChangePlan::Kind::kPlanned || plan.kind == ChangePlan::Kind::kReadmission) {
-    segment.change.emplace(segment.id, facts.segment, plan.config ? &*plan.config : nullptr);
+    segment.change.emplace(segment.id, facts, plan.config ? &*plan.config : nullptr);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string>
 
+#include "metadata/rules/adoption_rules.h"
 #include "metadata/rules/merge_rules.h"
 #include "metadata/rules/two_copy_rules.h"
 #include "protocol/conversions.h"
@@ -41,6 +42,20 @@ Task<> CatchUpStage::ReplayAndMerge(SealAttempt& attempt, const Requirement& req
     if (PlanMerges(attempt.facts, attempt.evidence, requirement).empty()) break;
     co_await RunSteps(attempt, std::vector<CatchUpStep>(1, merge));
   }
+}
+
+Task<> CatchUpStage::CopyTail(SealAttempt& attempt, const Requirement& requirement) {
+  for (const CatchUpStep& step :
+       PlanTailCopies(attempt.facts, attempt.evidence, requirement, context_.state.feature_level)) {
+    if (!FindSoleTailServer(attempt.facts, attempt.evidence, requirement)) break;
+    co_await RunSteps(attempt, std::vector<CatchUpStep>(1, step));
+  }
+}
+
+Task<> CatchUpStage::SyncTail(SealAttempt& attempt, const Requirement& requirement) {
+  const std::optional<CatchUpStep> step =
+      PlanTailSync(attempt.facts, attempt.evidence, requirement);
+  if (step) co_await RunSteps(attempt, std::vector<CatchUpStep>(1, *step));
 }
 
 Task<> CatchUpStage::DeferMerge(SealAttempt& attempt) {
@@ -97,6 +112,7 @@ Task<> CatchUpStage::RunSteps(SealAttempt& attempt, std::vector<CatchUpStep> ste
     if (context_.state.FindStore(step.source) != nullptr)
       request.set_source_address(context_.state.GetAddress(step.source));
     *request.mutable_target() = Encode(step.target);
+    if (step.run_start) *request.mutable_run_start() = Encode(*step.run_start);
     for (const auto& [store, last] : step.earlier_sources) {
       pb::CatchUp::Replica& source = *request.add_earlier_sources();
       source.set_store(store);

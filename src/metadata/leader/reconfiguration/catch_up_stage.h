@@ -17,6 +17,10 @@ class CatchUpStage {
 
   // Replays the last writes, and then merges until a replica meets `requirement`.
   Task<> ReplayAndMerge(SealAttempt& attempt, const Requirement& requirement);
+  // Runs the steps of PlanTailCopies until one succeeds.
+  Task<> CopyTail(SealAttempt& attempt, const Requirement& requirement);
+  // Runs the step of PlanTailSync, if there is one.
+  Task<> SyncTail(SealAttempt& attempt, const Requirement& requirement);
   // Prepares a merge that continues after the seal. The owner must be sealed.
   Task<> DeferMerge(SealAttempt& attempt);
   // For a recovery, collects the newest version of each block on one replica. Returns whether it

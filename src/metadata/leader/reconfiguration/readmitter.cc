@@ -132,7 +132,7 @@ void Readmitter::ChooseConfig(Readmission& segment) const {
   std::optional<SegmentConfig> config = PlanReadmission(*facts, evidence);
   if (!config) return;
   rules_.UpdateSpareSpace(segment.id, *facts, *config);
-  segment.change.emplace(segment.id, facts->segment, &*config);
+  segment.change.emplace(segment.id, *facts, &*config);
 }
 
 }  // namespace petal

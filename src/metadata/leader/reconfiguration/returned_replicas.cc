@@ -189,7 +189,7 @@ Task<> ReturnedReplicas::ReleaseNeededSpace() {
       const SegmentRecord& segment = *state.FindSegment(*id);
       SegmentConfig config = segment.config;
       config.replicas.erase(config.FindReplica(store));
-      changes.push_back(context_.log.CommitSegmentChange(*id, segment, &config));
+      changes.push_back(context_.log.CommitSegmentChange(*id, {.segment = segment}, &config));
     }
     for (Future<Epoch>& change : changes) co_await change;
   }

@@ -6,17 +6,6 @@
 #include "metadata/rules/replica_set.h"
 
 namespace petal {
-namespace {
-
-bool HasOwnerRestarted(const GlobalState& state, const SegmentRecord& segment) {
-  return segment.config.is_covered && segment.former_owner_instance != 0 &&
-         std::ranges::any_of(state.gateways, [&](const auto& entry) {
-           return std::ranges::count(entry.second.earlier_instances(),
-                                     segment.former_owner_instance) != 0;
-         });
-}
-
-}  // namespace
 
 RuleRunner::RuleRunner(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
                        GatewaySessions& gateways, FailureDetector& detector,
@@ -89,10 +78,10 @@ std::optional<SegmentFacts> RuleRunner::GetFacts(SegmentId id) const {
       .generation = disk.generation(),
       .has_owner = !disk.owner().empty(),
       .accepts_data_loss = losses_.CoversSegment(id),
+      .copy_count = state.disks.at(id.disk).GetCopyCount(),
       .homes = state.GetHomes(id),
       .is_owner_absent = !disk.owner().empty() && !gateways_.IsConnected(disk.owner(), id.disk) &&
                          !gateways_.MayStillRegister(disk.owner(), id.disk),
-      .has_owner_restarted = HasOwnerRestarted(state, *segment),
       .is_config_confirmed = segment_state != states_.end() &&
                              segment_state->second.owner_epoch == segment->config.epoch};
   for (const ReplicaEntry& entry : segment->config.replicas) AddStore(id, entry.store, facts);
@@ -137,8 +126,13 @@ void RuleRunner::UpdateStores(SegmentId id, SegmentFacts& facts) const {
 
 StoreId RuleRunner::ChooseCandidate(SegmentId id, const SegmentConfig& config) {
   const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
+  // For PlanTailListing: a server before 0.7.0 cannot copy a tail.
+  const bool precedes_takeover =
+      config.generation != context_.state.disks.at(id.disk).record.generation();
+  const FeatureLevel needed_level = precedes_takeover ? kFeatureLevelV07 : kMinFeatureLevel;
   const StoreId spare = spares_.ChooseSpare(id, config, [&](StoreId store) {
     return may_join(store) && HasDirectPath(store) &&
+           servers_.FindSession(store)->channel->GetPeer().feature_level() >= needed_level &&
            !detector_.IsSuspected(context_.state.GetAddress(store));
   });
   // A suspected store is probably alive, and without a spare writes would get one copy.

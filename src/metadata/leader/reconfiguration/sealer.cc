@@ -6,9 +6,11 @@
 
 #include "base/coverage.h"
 #include "metadata/leader/reconfiguration/spare_chooser.h"
+#include "metadata/rules/adoption_rules.h"
 #include "metadata/rules/bypass_rules.h"
 #include "metadata/rules/two_copy_rules.h"
 #include "metadata/rules/witness_rules.h"
+#include "protocol/conversions.h"
 
 namespace petal {
 namespace {
@@ -20,6 +22,9 @@ constexpr Duration kExpelledStorePollInterval = 1s;
 constexpr Duration kReturnTimeout = 3s;
 // From the start of an attempt, for an isolated member that has not answered through the owner.
 constexpr Duration kMemberProbeTimeout = 3s;
+// Once this many new members have failed to copy a tail, the next ones join at this interval.
+constexpr int kUndelayedTailMemberCount = 3;
+constexpr Duration kTailMemberInterval = 10s;
 
 // Returns whether only the survivor stays, and a member that is not current leaves.
 bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -49,8 +54,9 @@ Task<bool> PingServer(const ServerSession* session, Duration timeout) {
 }  // namespace
 
 Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
-  const Epoch proposal =
-      co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
+  Future<Epoch> proposed =
+      context_.log.CommitSegmentChange(id, {.segment = *context_.state.FindSegment(id)}, nullptr);
+  const Epoch proposal = co_await proposed;
   std::optional<SegmentFacts> facts = rules_.GetFacts(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal)
     co_return ChangeOutcome::kFailed;
@@ -59,9 +65,13 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
-    rules_.UpdateSpareSpace(id, attempt.facts, *config);
-    const Epoch epoch = co_await context_.log.CommitSegmentChange(id, segment, &*config);
-    co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
+    const bool is_activated = co_await CommitConfig(attempt, *config);
+    if (is_activated && config->generation != segment.config.generation) tail_members_.erase(id);
+    // The segment counts as unavailable while its members keep failing to copy a tail.
+    const auto members = tail_members_.find(id);
+    const bool is_blocked = attempt.facts.ChangesGeneration() && members != tail_members_.end() &&
+                            members->second.count > kUndelayedTailMemberCount;
+    co_return is_activated && !is_blocked ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
   RecordWatermark(attempt);
   // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
@@ -78,9 +88,28 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
       });
   if (may_serve && !attempt.facts.ChangesGeneration()) {
     MarkCovered("metadata.proposal_superseded");
-    co_await context_.log.CommitSegmentChange(id, segment, &segment.config);
+    co_await context_.log.CommitSegmentChange(id, attempt.facts, &segment.config);
   }
   co_return attempt.lacks_witness ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed;
+}
+
+Task<bool> Sealer::CommitConfig(const SealAttempt& attempt, SegmentConfig config) {
+  if (config.generation == attempt.facts.generation ||
+      context_.state.feature_level >= kFeatureLevelV07) {
+    rules_.UpdateSpareSpace(attempt.id, attempt.facts, config);
+    Future<Epoch> committed = context_.log.CommitSegmentChange(attempt.id, attempt.facts, &config);
+    const Epoch epoch = co_await committed;
+    co_return epoch != 0;
+  }
+  // The config is that of PlanTailListing.
+  const StoreId store = config.replicas.back().store;
+  pb::Command command;
+  pb::Command::SegmentChange& change = *command.mutable_segment_changes()->add_changes();
+  *change.mutable_segment() = Encode(attempt.id);
+  change.set_returned_store(store);
+  const Status status = co_await context_.log.Commit(std::move(command));
+  const SegmentRecord* segment = context_.state.FindSegment(attempt.id);
+  co_return status.ok() && segment != nullptr && segment->config.FindReplica(store) != nullptr;
 }
 
 void Sealer::RecordWatermark(const SealAttempt& attempt) {
@@ -139,20 +168,34 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
   if (requirement && !CanContinue(facts, evidence, *requirement))
     co_await catch_up_stage_.ReplayAndMerge(attempt, *requirement);
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
+  if (requirement) co_await catch_up_stage_.CopyTail(attempt, *requirement);
+  // That config starts the wait for the lease again.
+  if (auto config = AddTailMember(attempt, requirement)) co_return config;
 
   const Time lease_end =
       requirement ? requirement->lease_end : context_.GetTime() + context_.GetMaxReadLease();
   while (true) {
     const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
     if (!is_still_needed) co_return std::nullopt;
-    std::optional<SegmentConfig> config = BuildConfig(attempt, requirement);
+    std::optional<SegmentConfig> config = AddTailMember(attempt, requirement);
+    if (config) co_return config;
+    config = BuildConfig(attempt, requirement);
+    // P7 applies to the tail as to a new write.
+    const std::optional<ServerId> tail_server =
+        requirement && !facts.accepts_data_loss ? FindSoleTailServer(facts, evidence, *requirement)
+                                                : std::nullopt;
+    if (config && tail_server && ReachesOtherServer(facts, *tail_server)) {
+      MarkCovered("metadata.tail_waits");
+      tail_members_[attempt.id].has_waited = true;
+      co_await catch_up_stage_.SyncTail(attempt, *requirement);
+      co_return std::nullopt;
+    }
     if (!config && !(requirement && HasSourceReplica(evidence, *requirement))) {
       const bool has_salvaged = co_await catch_up_stage_.SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
-    if (!config || !MayFindSpareLater(*config)) {
+    if (!config || !(tail_server ? HasUnknownStore() : MayFindSpareLater(*config)))
       co_return config;
-    }
     co_await Sleep(context_.node.loop, kSparePollInterval);
   }
 }
@@ -173,7 +216,21 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasSourceReplica(evidence, *requirement)) {
-      std::erase_if(others, [&](StoreId store) { return facts.GetStore(store).is_straggler; });
+      const auto supports_tail_copy = [&](const ReplicaReport& report) {
+        return SupportsTailCopy(report.store);
+      };
+      const auto members = tail_members_.find(attempt.id);
+      const bool has_waited = members != tail_members_.end() && members->second.has_waited;
+      // A member before 0.7.0 refuses the copy, but an offline replica may replay the tail.
+      const bool needs_tail_copy = (has_waited || evidence.reports.size() < 2 ||
+                                    !std::ranges::all_of(evidence.reports, supports_tail_copy)) &&
+                                   FindSoleTailServer(facts, evidence, *requirement);
+      std::erase_if(others, [&](StoreId store) {
+        if (has_waited && needs_tail_copy) return false;
+        const ReplicaEntry& entry = *facts.segment.config.FindReplica(store);
+        return facts.GetStore(store).is_straggler ||
+               (!entry.IsInWriteSet() && !entry.IsReturned() && !needs_tail_copy);
+      });
     }
     co_await seal_stage_.SealReplicas(attempt, std::move(others));
     // A registration since the proposal may have cleared a sealed_version.
@@ -195,6 +252,45 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
     requirement = FindRequirement(facts, evidence);
   }
   co_return requirement;
+}
+
+std::optional<SegmentConfig> Sealer::AddTailMember(const SealAttempt& attempt,
+                                                   const std::optional<Requirement>& requirement) {
+  const Time now = context_.GetTime();
+  const auto members = tail_members_.find(attempt.id);
+  if (!requirement ||
+      (members != tail_members_.end() && members->second.count >= kUndelayedTailMemberCount &&
+       now - members->second.last_addition_time < kTailMemberInterval)) {
+    return std::nullopt;
+  }
+  std::optional<SegmentConfig> config = rules_.RunRule(
+      context_.state.feature_level >= kFeatureLevelV07 ? PlanTailMember : PlanTailListing,
+      attempt.id, attempt.facts, attempt.evidence, *requirement);
+  if (!config) return std::nullopt;
+  MarkCovered("metadata.tail_member");
+  TailMembers& added = tail_members_[attempt.id];
+  ++added.count;
+  added.last_addition_time = now;
+  return config;
+}
+
+bool Sealer::SupportsTailCopy(StoreId store) const {
+  const ServerSession* session = parts_.servers.FindSession(store);
+  return context_.state.feature_level >= kFeatureLevelV07 ||
+         (session != nullptr && session->channel->GetPeer().feature_level() >= kFeatureLevelV07);
+}
+
+bool Sealer::ReachesOtherServer(const SegmentFacts& facts, ServerId server) const {
+  const auto is_up = [&](const auto& entry) {
+    return entry.second.record.server() != server && parts_.monitor.IsUp(entry.first) &&
+           SupportsTailCopy(entry.first);
+  };
+  const auto is_relayed = [&](const auto& entry) {
+    return entry.second.server != server && entry.second.is_relayed &&
+           SupportsTailCopy(entry.first);
+  };
+  return std::ranges::any_of(context_.state.stores, is_up) ||
+         std::ranges::any_of(facts.stores, is_relayed);
 }
 
 std::optional<SegmentConfig> Sealer::BuildConfig(
@@ -220,6 +316,10 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
 }
 
 bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
+  return config.has_owner && CountMemberServers(context_.state, config) < 2 && HasUnknownStore();
+}
+
+bool Sealer::HasUnknownStore() const {
   const auto may_be_up = [&](const auto& entry) {
     const StoreExclusions& exclusions = parts_.monitor.GetExclusions(entry.first);
     // The owner holds its writes if such a store answers it.
@@ -230,9 +330,7 @@ bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
     return !exclusions.is_known && (exclusions.earlier_outage_time == Duration::zero() ||
                                     context_.GetTime() - exclusions.change_time < kReturnTimeout);
   };
-  const auto& stores = context_.state.stores;
-  return config.has_owner && CountMemberServers(context_.state, config) < 2 &&
-         std::any_of(stores.begin(), stores.end(), may_be_up);
+  return std::ranges::any_of(context_.state.stores, may_be_up);
 }
 
 bool Sealer::MayOwnerReachMember(const SealAttempt& attempt, const SegmentConfig& bypass) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "metadata/leader/reconfiguration/catch_up_stage.h"
@@ -24,14 +25,34 @@ class Sealer {
   Task<ChangeOutcome> ChangeSegment(SegmentId id, bool is_owner_silent);
 
  private:
+  // The configs of AddTailMember since a segment's last change of generation.
+  struct TailMembers {
+    int count = 0;
+    Time last_addition_time;
+    // An attempt has ended without a copy of the tail, so the next ones seal every replica.
+    bool has_waited = false;
+  };
+
   Task<std::optional<SegmentConfig>> ChooseConfig(SealAttempt& attempt);
   // Seals replicas, and the owner if necessary, until they show how far acknowledged writes reach.
   Task<std::optional<Requirement>> CollectWitnesses(SealAttempt& attempt);
+  // Returns the config of PlanTailMember or PlanTailListing, after which the change of generation
+  // starts again.
+  std::optional<SegmentConfig> AddTailMember(const SealAttempt& attempt,
+                                             const std::optional<Requirement>& requirement);
+  Task<bool> CommitConfig(const SealAttempt& attempt, SegmentConfig config);
+  // Returns whether the server of `store` is known to run 0.7.0 or later.
+  bool SupportsTailCopy(StoreId store) const;
+  // Returns whether the leader reaches such a store that is not on `server`, also through the
+  // owner.
+  bool ReachesOtherServer(const SegmentFacts& facts, ServerId server) const;
   std::optional<SegmentConfig> BuildConfig(const SealAttempt& attempt,
                                            const std::optional<Requirement>& requirement) const;
   // New writes would have one copy, although a store that is not known yet may be able to take
   // them.
   bool MayFindSpareLater(const SegmentConfig& config) const;
+  // Returns whether a store that this leader has no verdict on may be up.
+  bool HasUnknownStore() const;
   // Returns whether an isolated member that `bypass` removes may still take the owner's writes.
   bool MayOwnerReachMember(const SealAttempt& attempt, const SegmentConfig& bypass);
   // During an upgrade, keeps the verdicts of MayOwnerReachMember ready while one failure would
@@ -49,6 +70,7 @@ class Sealer {
   ReplicaCaller caller_{parts_, relay_, rules_};
   SealStage seal_stage_{parts_, caller_, rules_};
   CatchUpStage catch_up_stage_;
+  std::map<SegmentId, TailMembers> tail_members_;
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "metadata/leader/membership/duplicate_guard.h"
 #include "metadata/leader/reconfiguration/read_lease_record.h"
 #include "metadata/leader/sessions/gateway_views.h"
+#include "metadata/rules/command_witnesses.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -82,9 +83,19 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
     is_latest = answer.ok() && get_instance() == old_instance;
   }
   // A new process would become an owner, and is no witness of what its predecessors have written.
-  if (!context_.log.GetLog().IsProven() &&
-      !context_.state.GetGatewayDisks(request.name()).empty()) {
-    co_return absl::UnavailableError("the global state is unproven; check `petal status`");
+  const paxos::ReplicatedLog& log = context_.log.GetLog();
+  if (!log.IsProven() && !context_.state.GetGatewayDisks(request.name()).empty()) {
+    // Its machine has not rebooted, so `last_update` is the newest that those processes have had.
+    const bool has_history = is_latest && request.last_update().term_id() != 0 &&
+                             request.installation_id() == context_.state.installation_id &&
+                             std::ranges::count(request.exited_instances(), old_instance) != 0;
+    if (has_history) inherited_history_rounds_[request.name()] = log.GetProofRound();
+    // A copy of this sole member can have given its disks to another gateway only after a proof.
+    // Every storage server has then recorded that, so none would serve them under this leader.
+    const bool can_stores_refute = log.IsProvenUnlessMoved() && log.GetVoterCount() == 1 &&
+                                   CountWitnessServers(context_.state) < kMinRedundantWitnessCount;
+    if (!has_history || !can_stores_refute)
+      co_return absl::UnavailableError("the global state is unproven; check `petal status`");
   }
   // An instance whose command is not yet applied may also have started after this one exited.
   if (!is_latest ||
@@ -171,6 +182,12 @@ std::set<std::string> GatewaySessions::ListContradictingGateways() const {
     if (context_.GetTime() - time < kContradictionTimeout) names.insert(name);
   }
   return names;
+}
+
+bool GatewaySessions::HasInheritedHistory(const std::string& gateway) const {
+  const auto round = inherited_history_rounds_.find(gateway);
+  return round != inherited_history_rounds_.end() &&
+         round->second == context_.log.GetLog().GetProofRound();
 }
 
 bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {

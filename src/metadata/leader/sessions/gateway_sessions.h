@@ -66,6 +66,10 @@ class GatewaySessions {
   // The running gateways that are refused, because they have seen changes that the state lacks.
   std::set<std::string> ListContradictingGateways() const;
 
+  // Returns whether a new process of `gateway` has shown, in the present proof round, that its
+  // predecessors since the recorded instance have seen no change that the state lacks.
+  bool HasInheritedHistory(const std::string& gateway) const;
+
   // Forgets the gateways that have no disk and have been away for long.
   Task<Status> ForgetUnusedGateways();
 
@@ -108,6 +112,8 @@ class GatewaySessions {
   absl::flat_hash_map<DiskId, absl::InlinedVector<GatewaySession*, 1>> disk_sessions_;
   std::map<std::string, Time> close_times_;
   std::map<std::string, Time> contradiction_times_;
+  // By gateway name; see HasInheritedHistory.
+  std::map<std::string, uint64_t> inherited_history_rounds_;
   // By gateway name, the instance whose registration command is under way.
   std::map<std::string, uint64_t> committing_instances_;
   HeldExports held_exports_;

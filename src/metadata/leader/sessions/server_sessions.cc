@@ -267,6 +267,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
       co_return absl::UnavailableError("a later boot exists");
     result.set_id(record.id());
     result.set_incarnation(record.incarnation());
+    result.set_is_rolled_back(record.trusted_since() == record.incarnation());
     stores.push_back(record.id());
   }
   Close(request.address());
@@ -280,6 +281,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   channel_sessions_[channel.get()] = &session;
   for (const StoreId store : stores) store_sessions_[store] = &session;
   for (const pb::RegisterServer::Store& store : request.stores()) {
+    if (store.is_host_update_latest()) session.host_witnessed_uuids.insert(store.uuid());
     if (!store.has_failed() && ClassifyStore(state, store) == StoreRelation::kRemoved) {
       session.removed_labels.push_back(store.label());
     }
@@ -442,6 +444,9 @@ void ServerSessions::SendUpdate(ServerSession& session) {
     *update.mutable_store_directory() = directory_;
     session.sent_directory_epoch = directory_.epoch();
   }
+  update.mutable_requests()->Add(
+      std::ranges::upper_bound(state.request_records, known_epoch, {}, &pb::RequestRecord::epoch),
+      state.request_records.end());
   update.set_installation_id(state.installation_id);
   update.set_view_key(state.view_key);
   update.set_last_store_id(state.last_store_id);

@@ -27,6 +27,8 @@ struct ServerSession {
   // The subscription follows the answer to the registration, so this includes one round trip.
   Time registration_time;
   Duration subscription_delay{};
+  // Of its last heartbeat if that listed no working device; otherwise Time::min().
+  Time device_failure_report_time = Time::min();
   // Of the last update.
   Epoch sent_epoch = 0;
   uint64_t sent_term_id = 0;
@@ -41,6 +43,8 @@ struct ServerSession {
   std::vector<std::string> removed_labels;
   // The stores that its server had, and that are on none of its present devices.
   std::vector<StoreId> unlisted_stores;
+  // The UUIDs of its rolled-back stores whose host has reported the last epoch that they have seen.
+  std::set<std::string> host_witnessed_uuids;
 };
 
 // Registers storage servers and keeps them informed of the segments that they hold.

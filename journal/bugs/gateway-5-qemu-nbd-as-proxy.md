@@ -1,0 +1,13 @@
+# gateway-5: `qemu-nbd` counted as a direct client although it is a proxy
+
+**Found by** an independent tester (a model) of the gateway.
+
+**Symptom.** With `qemu-nbd` in front of a unix socket, an abandoned write replaced an acknowledged one, as in [W63](w63-proxy-delivers-abandoned-write.md).
+
+**Cause.** Every program whose name starts with `qemu` was direct.
+
+**Fix.** `qemu-nbd` and `qemu-storage-daemon`, which forward the requests of other clients, are not.
+
+**Cost.** They need `reconnect-delay` or `nbd_multi_conn` to write beside another client.
+
+**Test.** `QemuToolsThatForwardRequestsAreNotDirect`.

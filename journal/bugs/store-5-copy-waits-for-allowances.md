@@ -1,0 +1,15 @@
+# store-5: a copy waits for allowances, and writes wait for that copy (partly open)
+
+**Found by** simulator seeds 536380 and, after the fix of [W72](w72-damaged-slot-confirms-torn-batch.md) had changed its schedule, 23.
+
+**Symptom.** Re-mirroring fills a device to 93% within seconds. Its copies pause for up to 7.5 s, and a write of new data waits for them.
+
+**Cause.** A copy stopped once the used space and the gateways' recent allowances, up to 5%, reached the limit for repair.
+
+**Fix.** That limit now applies to the used space alone, and the allowances only have to fit below 99.5%.
+
+**What remains.** The pause now begins at 94.5%, while copies may fill a device to 97%. Smaller allowances would end it, at the price of more reservations for ordinary writes.
+
+**Cost.** If the gateways use all of their allowances, spares and urgent repair find up to 1.5% less space.
+
+**Test.** Seed 23 of `simulator_seeds`. What remains has none.

@@ -1,0 +1,81 @@
+#include "gateway/client_records.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "gateway/connected_client.h"
+#include "runtime/files.h"
+
+namespace petal {
+namespace {
+
+std::vector<std::filesystem::path> ListDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  return {std::filesystem::directory_iterator(directory, error), {}};
+}
+
+// A record holds the start time of its process, because process ids are reused.
+bool HasExited(const pb::ConnectedClient& client, const std::string& start_time) {
+  if (client.pid() == 0) return false;
+  if (const auto process = InspectProcess(client.pid()))
+    return process->has_exited || (!start_time.empty() && process->start_time != start_time);
+  return kill(static_cast<pid_t>(client.pid()), 0) != 0 && errno == ESRCH;
+}
+
+// A reboot ends every process, so nothing is synced.
+Status WriteRecord(const std::filesystem::path& path, const std::string& start_time) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
+  return WriteAll(file, path, start_time);
+}
+
+}  // namespace
+
+std::filesystem::path ClientRecords::GetPath(const std::string& attachment,
+                                             const pb::ConnectedClient& client) const {
+  return directory_ / attachment / absl::BytesToHexString(client.SerializeAsString());
+}
+
+void ClientRecords::AddClient(const std::string& attachment,
+                              const pb::ConnectedClient& client) const {
+  const std::optional<ProcessInfo> process = InspectProcess(client.pid());
+  // A TCP connection that has been reset has no host.
+  if (process ? !process->IsQemu() : !client.has_host() && !client.has_uid()) return;
+  const Status status =
+      WriteRecord(GetPath(attachment, client), process ? process->start_time : "");
+  if (!status.ok()) spdlog::warn("{}", GetMessage(status));
+}
+
+void ClientRecords::RemoveClient(const std::string& attachment,
+                                 const pb::ConnectedClient& client) const {
+  unlink(GetPath(attachment, client).c_str());
+}
+
+std::vector<pb::ConnectedClient> ClientRecords::ListClients(const std::string& attachment) const {
+  std::vector<pb::ConnectedClient> clients;
+  for (const std::filesystem::path& path : ListDirectory(directory_ / attachment)) {
+    pb::ConnectedClient client;
+    if (client.ParseFromString(absl::HexStringToBytes(path.filename().string())) &&
+        !HasExited(client, ReadFile(path).value_or("")))
+      clients.push_back(std::move(client));
+  }
+  return clients;
+}
+
+void ClientRecords::RemoveAttachment(const std::string& attachment) const {
+  std::error_code error;
+  std::filesystem::remove_all(directory_ / attachment, error);
+}
+
+std::vector<std::string> ClientRecords::ListAttachments() const {
+  std::vector<std::string> attachments;
+  for (const std::filesystem::path& path : ListDirectory(directory_))
+    attachments.push_back(path.filename());
+  return attachments;
+}
+
+}  // namespace petal

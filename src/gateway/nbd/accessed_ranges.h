@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/range_set.h"
+
+namespace petal {
+
+// A superset of the byte ranges that were added, in bounded memory. It is exact up to
+// kMaxRangeCount separate ranges, and then rounds them outward.
+class AccessedRanges {
+ public:
+  static constexpr size_t kMaxRangeCount = 16384;
+
+  void Add(uint64_t offset, uint64_t length);
+  bool Overlaps(uint64_t offset, uint64_t length) const {
+    return ranges_.Overlaps({offset, offset + length});
+  }
+  // In bytes, ascending.
+  std::vector<BlockRange> ListRanges() const;
+
+ private:
+  void AddAligned(BlockRange bytes);
+
+  RangeSet ranges_;
+  uint64_t alignment_ = 1;
+};
+
+}  // namespace petal

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace petal {
+
+struct GlobalState;
+
+namespace pb {
+class HistoryPosition;
+}  // namespace pb
+
+// The position of the last proven change to a disk or segment that a metadata server knows of, in
+// host memory. It reveals an old image of the global state, whichever members hold that image. All
+// zeros mean unknown.
+class ChangeWitness {
+ public:
+  pb::HistoryPosition GetPosition() const;
+  // Returns whether `state` belongs to the installation of the position, and lacks that change.
+  bool RefutesState(const GlobalState& state) const;
+
+  // These two keep a position that refutes `state`.
+  // Records the last command of the proven `state`, if stores have to learn of it.
+  void RecordCommand(const GlobalState& state);
+  // Adopts the position of another member's witness, if that refutes `state`.
+  void RecordPeerPosition(const GlobalState& state, const pb::HistoryPosition& position);
+
+ private:
+  void StorePosition(uint64_t installation_id, uint64_t epoch, uint64_t term_id);
+
+  // 0 while the other fields change.
+  std::atomic<uint64_t> installation_id_;
+  std::atomic<uint64_t> epoch_;
+  std::atomic<uint64_t> term_id_;
+};
+
+}  // namespace petal

@@ -1,0 +1,135 @@
+"""Programs of this release and of an earlier one give commands to each other's clusters."""
+
+import pytest
+
+from local_cluster import (MAX_FEATURE_LEVEL, MIB, PETAL_BINARY, get_release_binary, run_checked,
+                           run_process, wait_until)
+from nbd_io import connect_nbd, has_pattern, write_pattern
+from test_metadata_recovery import METADATA_NODES, destroy_metadata, get_recover_arguments
+from test_rolling_upgrade import GATEWAYS, METADATA, STORAGE, MixedCluster
+from verified_load import DISK_SIZE
+
+
+def find_leader(cluster):
+    states = [server["state"] for server in cluster.run_json("status")["metadata_servers"]]
+    return METADATA[states.index("leader")]
+
+
+def upgrade_followers(mixed):
+    """Returns the leader, which still runs the old release."""
+    for _ in range(10):
+        leader = find_leader(mixed.cluster)
+        if mixed.binaries[leader] == PETAL_BINARY:
+            mixed.cluster.stop_node(leader)
+            find_leader(mixed.cluster)
+            mixed.binaries[leader] = mixed.old_binary
+            mixed.start_node(leader)
+        elif followers := [node for node in METADATA
+                           if node != leader and mixed.binaries[node] != PETAL_BINARY]:
+            mixed.upgrade_node(followers[0])
+        else:
+            return leader
+        mixed.cluster.wait_until_healthy()
+    pytest.fail("no leader of the old release stays in office")
+
+
+def describe_disks(cluster):
+    disks = [cluster.run_json("disk", "show", disk["name"])
+             for disk in cluster.run_json("disk", "list")]
+    return {disk["name"]: (disk["size_bytes"], disk["attachments"],
+                           [snapshot["name"] for snapshot in disk["snapshots"]]) for disk in disks}
+
+
+def test_commands_that_are_new_since_0_5_0_are_refused_by_its_leader(new_cluster):
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
+    mixed.create_attached_disk("vm", "gateway-0")
+    mixed.run_old_command("disk", "create", "idle", "--size", DISK_SIZE)
+    mixed.run_old_command("snapshot", "create", "idle@old")
+    leader = upgrade_followers(mixed)
+    expected_disks = describe_disks(cluster)
+    commands = [
+        f"disk resize vm --size {2 * DISK_SIZE} --reconnect",
+        "disk create new --size 1G --copies 3",
+        "disk clone idle@old new", "disk set vm --copies 3", "disk rename idle new",
+        "disk detach vm --gateway gateway-0 --if-unused", "snapshot create vm@group idle@group",
+        "snapshot rename idle@old new", "snapshot rollback idle@old", "server trust storage-0",
+        "server maintenance storage-0 --duration 1h"]
+    for is_leader_upgraded in (False, True):
+        if is_leader_upgraded:
+            mixed.upgrade_node(leader)
+        for command in commands:
+            cluster.get_error(*command.split())
+            assert describe_disks(cluster) == expected_disks, command
+
+
+def test_resize_that_a_leader_of_0_5_0_has_acknowledged_stays(new_cluster):
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
+    uri = mixed.create_attached_disk("vm", "gateway-0")
+    leader = upgrade_followers(mixed)
+    # The command of 0.6.0 sends the field without a check.
+    run_checked(get_release_binary("0.6.0"), "--config", cluster.config_path, "--timeout", 120,
+                "disk", "resize", "vm", "--size", DISK_SIZE + MIB, "--reconnect")
+    with connect_nbd(uri) as handle:
+        handle.pwrite(b"added", DISK_SIZE)
+    for node in [leader, *STORAGE, *GATEWAYS]:
+        mixed.upgrade_node(node)
+    wait_until(lambda: mixed.get_feature_level() == MAX_FEATURE_LEVEL, "the feature level rises")
+    assert cluster.run_json("disk", "show", "vm")["size_bytes"] == DISK_SIZE + MIB
+    with connect_nbd(cluster.attach_disk("vm")) as handle:
+        assert handle.pread(5, DISK_SIZE) == b"added"
+
+
+@pytest.mark.parametrize("version", ["0.5.0", "0.6.0"])
+def test_recovery_of_an_older_release_fences_no_device(cluster, version):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    uri = cluster.create_attached_disk("vm", DISK_SIZE)
+    write_pattern(uri, seed=1)
+    destroy_metadata(cluster, METADATA_NODES)
+    result = run_process(get_release_binary(version), "--config", cluster.config_path,
+                         *get_recover_arguments(cluster))
+    assert result.returncode == 1, result
+    for node in cluster.list_nodes("storage"):
+        assert "is fenced" not in cluster.read_log(node)
+    cluster.wait_for_log("storage-0", "refusing a metadata recovery")
+
+    cluster.run(*get_recover_arguments(cluster))
+    cluster.manage("up")
+    assert has_pattern(uri, seed=1)
+
+
+def test_older_command_that_needs_a_gateway_is_refused_with_the_reason(cluster, tmp_path):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    old_command = (get_release_binary("0.6.0"), "--config", cluster.config_path)
+    write_pattern(cluster.create_attached_disk("vm", DISK_SIZE), seed=1)
+    run_checked(*old_command, "--timeout", 120, "snapshot", "create", "vm@image")
+    run_checked(*old_command, "--timeout", 120, "disk", "clone", "vm@image", "clone")
+    for arguments in (("export", "vm@image", tmp_path / "image"), ("flatten", "clone")):
+        result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
+        assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
+
+
+def test_refused_rollback_of_0_6_0_leaves_the_disk_attachable(cluster):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    cluster.run("disk", "create", "vm", "--size", DISK_SIZE)
+    cluster.run("snapshot", "create", "vm@old")
+    result = run_process(get_release_binary("0.6.0"), "--config", cluster.config_path,
+                         "--timeout", 60, "snapshot", "rollback", "vm@old")
+    assert result.returncode == 1 and "supports only level 3; upgrade it" in result.stderr
+    cluster.attach_disk("vm")
+
+
+def test_import_and_export_of_0_5_0_are_refused_with_the_reason(cluster, tmp_path):
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    old_command = (get_release_binary("0.5.0"), "--config", cluster.config_path)
+    cluster.run("disk", "create", "vm", "--size", DISK_SIZE)
+    (tmp_path / "image").write_bytes(bytes(MIB))
+    for arguments in (("import", tmp_path / "image", "new"), ("export", "vm", tmp_path / "copy")):
+        result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
+        assert result.returncode == 1
+        assert result.stderr.endswith("supports only level 2; upgrade it\n")

@@ -1,0 +1,152 @@
+"""With the default settings, a write that a proxy delays follows no later request.
+
+A raw connection that stays open stands for a proxy whose client has closed.
+"""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+import pytest
+
+from expected_failure import check_promise, mark_known_bug
+from local_cluster import TIMEOUT_SECONDS, get_release_binary, run_checked
+from nbd_io import BLOCK_SIZE, connect_nbd, send_read
+from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
+from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
+from test_gateway_handover import select_transport
+
+
+@pytest.fixture(params=["unix", "tcp"])
+def uri(request, new_cluster):
+    """A disk on gateway-0, in a cluster with two gateways."""
+    new_cluster.create("--gateways", 2)
+    select_transport(new_cluster, request.param)
+    return new_cluster.create_attached_disk("disk", "1G")
+
+
+def check_write_is_refused(proxy_output, uri, expected):
+    with contextlib.suppress(ConnectionError):
+        proxy_output.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+        assert receive_bytes(proxy_output, len(SUCCESS_REPLY)) == b""
+    with connect_nbd(uri) as handle:
+        assert handle.pread(BLOCK_SIZE, 0) == expected
+        # A client that has reconnected can write.
+        handle.pwrite(bytes(BLOCK_SIZE), 0)
+
+
+def check_later_requests(proxy_uri, later_uri, run_before_delivery=lambda: None):
+    for has_written in (False, True):
+        for expected in (bytes(BLOCK_SIZE), NEW_BLOCK):
+            with connect_raw(proxy_uri) as proxy_output:
+                if has_written:
+                    write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
+                with connect_nbd(later_uri) as handle:
+                    if expected == NEW_BLOCK:
+                        handle.pwrite(NEW_BLOCK, 0)
+                    assert handle.pread(BLOCK_SIZE, 0) == expected
+                run_before_delivery()
+                check_write_is_refused(proxy_output, later_uri, expected)
+
+
+def test_write_follows_no_request_of_a_newer_connection(new_cluster, uri):
+    check_later_requests(uri, uri)
+    check_later_requests(uri, uri, new_cluster.hand_over_gateway)
+
+
+def test_write_follows_no_write_of_an_older_connection(uri):
+    with connect_raw(uri) as client, connect_raw(uri) as proxy_output:
+        write_block(client, 0, NEW_BLOCK)
+        check_write_is_refused(proxy_output, uri, NEW_BLOCK)
+
+
+def test_write_follows_no_request_through_another_gateway(new_cluster, uri):
+    other_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    check_later_requests(uri, other_uri)
+    check_later_requests(uri, other_uri, new_cluster.hand_over_gateway)
+    check_later_requests(other_uri, uri)
+
+
+def test_write_follows_no_attachment_that_its_gateway_has_missed(new_cluster, uri):
+    with connect_raw(uri) as proxy_output:
+        write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
+        new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+        try:
+            other_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+            with connect_nbd(other_uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            new_cluster.run("disk", "detach", "disk", "--gateway", "gateway-1")
+        finally:
+            new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGCONT)
+        check_write_is_refused(proxy_output, uri, NEW_BLOCK)
+
+
+def test_writer_continues_beside_a_reader_of_other_bytes(uri):
+    with connect_nbd(uri) as writer, connect_nbd(uri) as reader:
+        assert not writer.can_multi_conn()
+        for data in (OLD_BLOCK, NEW_BLOCK):
+            writer.pwrite(data, 0)
+            assert reader.pread(1, BLOCK_SIZE) == bytes(1)
+        assert reader.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
+def test_first_write_over_tcp_closes_the_previous_writer(uri):
+    with connect_raw(uri) as old_writer, connect_raw(uri) as new_writer:
+        write_block(old_writer, BLOCK_SIZE, OLD_BLOCK)
+        write_block(new_writer, 0, NEW_BLOCK)
+        assert receive_bytes(old_writer, 1) == b""
+
+
+@pytest.mark.parametrize("uri", ["unix"], indirect=True)
+def test_qemu_without_reconnection_writes_after_other_clients(new_cluster, uri):
+    other_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    with subprocess.Popen(["qemu-io", "--format", "raw", uri], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as qemu:
+        try:
+            for pattern, reader_uri in enumerate((uri, other_uri, uri), start=1):
+                print(f"write -P {pattern} 0 {BLOCK_SIZE}", file=qemu.stdin, flush=True)
+                assert "wrote" in qemu.stdout.readline()
+                qemu.stdout.readline()  # The duration.
+                with connect_nbd(reader_uri) as handle:
+                    assert handle.pread(BLOCK_SIZE, 0) == bytes([pattern]) * BLOCK_SIZE
+        finally:
+            qemu.kill()
+            qemu.wait(TIMEOUT_SECONDS)
+
+
+@mark_known_bug("a repeated write precedes other requests only for a fixed time")
+@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_slow_repetition_of_a_write_passes_a_reader(new_cluster, uri, is_shared):
+    reader_uri = uri
+    if is_shared:
+        reader_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    request = encode_request(WRITE, 0, NEW_BLOCK)
+    reply = b""
+    with connect_nbd(reader_uri) as reader:
+        # The first write is refused, and the second repeats it.
+        for _ in range(2):
+            with connect_raw(uri) as writer, contextlib.suppress(ConnectionError):
+                writer.sendall(request[:-1])
+                time.sleep(1)
+                assert send_read(reader, 0, BLOCK_SIZE).wait_for_reply()
+                writer.sendall(request[-1:])
+                reply = receive_bytes(writer, len(SUCCESS_REPLY))
+    check_promise(reply == SUCCESS_REPLY, "the repetition is refused too")
+
+
+def test_connections_of_the_previous_release_keep_their_multi_conn_flag(new_cluster):
+    run_checked(get_release_binary("0.6.0"), "cluster", "up", "--dir", new_cluster.directory,
+                "--base-port", new_cluster.base_port, "--servers", 3)
+    uri = new_cluster.create_attached_disk("disk", "1G")
+    with connect_nbd(uri) as first, connect_nbd(uri) as second:
+        assert first.can_multi_conn()
+        for _ in range(2):
+            new_cluster.hand_over_gateway()
+            for handle, data in 2 * [(first, OLD_BLOCK), (second, NEW_BLOCK)]:
+                handle.pwrite(data, 0)
+            assert first.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+        first.pwrite(bytes(BLOCK_SIZE), 0)
+    check_later_requests(uri, uri)

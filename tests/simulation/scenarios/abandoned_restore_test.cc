@@ -1,0 +1,36 @@
+#include "client/temporary_gateway.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+namespace {
+
+using AbandonedRestoreTest = Scenario;
+
+TEST_F(AbandonedRestoreTest, LeaderDetachesAKilledRollbackAndKeepsItsUndoSnapshot) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'source'"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  SimulatedProcess command(simulation_, "command");
+  command.Emplace<TemporaryGateway>(
+      command, command.GetNetwork(),
+      ClientOptions{.cluster = cluster_.GetConfig().cluster, .name = "rollback-00000001"}, 1h);
+  simulation_.RunFor(1s);
+  ASSERT_OK(cluster_.CallAdmin("begin_restore", "disk: 'disk' gateway: 'rollback-00000001'"));
+  for (const char* name : {"disk", "disk@source", "disk@rollback-00000001"}) {
+    ASSERT_OK(cluster_.CallAdmin(
+        "attach_disk",
+        fmt::format("name: '{}' gateway: 'rollback-00000001' is_for_restore: true", name)));
+  }
+  command.Crash(CrashKind::kKill);
+  simulation_.RunFor(40s);
+
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'source'"));
+  const pb::DiskInfo disk = cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0);
+  EXPECT_EQ(disk.undo_snapshot(), "rollback-00000001");
+  EXPECT_EQ(
+      GetStatus(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'")).code(),
+      StatusCode::kFailedPrecondition);
+  ASSERT_OK(cluster_.CallAdmin("delete_disk", "name: 'disk'"));
+}
+
+}  // namespace
+}  // namespace petal

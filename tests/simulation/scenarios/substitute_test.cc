@@ -1,0 +1,124 @@
+// What a three-copy segment copies and merges after its second failure.
+
+#include <gtest/gtest-spi.h>
+
+#include <vector>
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+class SubstituteTest : public MirrorScenario {
+ protected:
+  explicit SubstituteTest(size_t storage_count = 6, int slot_count = 4)
+      : MirrorScenario({.storage_count = storage_count,
+                        .cluster = {.default_copy_count = 3},
+                        .storage = {.repair_batch_records = 1}},
+                       slot_count) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    third_ = FindStorage(DescribeSegment().replicas(2).server());
+  }
+
+  Status SetMaintenance(const StorageNode& node) {
+    return GetStatus(cluster_.CallAdmin(
+        "set_maintenance", fmt::format("name: '{}' duration_ms: 3600000", node.GetName())));
+  }
+  uint64_t GetRepairBytes() {
+    simulation_.RunFor(2s);
+    return cluster_.CallAdmin("get_status")->status().repair_bytes_total();
+  }
+  Status WriteBlock(uint64_t block) {
+    return RunRequest({RequestKind::kWrite, block * kBlockSize});
+  }
+
+  // The substitute restarts during its copy. Then `third_` fails, and the other homes return.
+  void FailSurvivorAfterARestartOfTheSubstitute() {
+    for (const StorageNode& node : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(node.GetName(), third_->GetName(), 100ms);
+    ASSERT_OK(TakeOffline(*left_));
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteBlock(0));
+    StorageNode& substitute = *FindReplica("syncing");
+    ASSERT_OK(TakeOffline(substitute));
+    ASSERT_OK(WriteBlock(1));
+    substitute.Start();
+    simulation_.RunFor(2s);
+    ASSERT_OK(WriteBlock(2));
+    ASSERT_EQ(CountReplicas("current"), 1);
+    third_->Kill();
+    left_->Start();
+    right_->Start();
+  }
+
+  StorageNode* third_ = nullptr;
+};
+
+TEST_F(SubstituteTest, PauseDuringAMaintenanceCopiesOnlyMissedWrites) {
+  ASSERT_OK(SetMaintenance(*left_));
+  left_->Kill();
+  right_->Pause();
+  ASSERT_OK(WriteBlock(0));
+  ASSERT_TRUE(HasReached("metadata.substitute"));
+  right_->Start();
+  simulation_.RunFor(15s);
+  EXPECT_EQ(GetState(*right_), "current");
+  EXPECT_LE(GetRepairBytes(), kBlockSize);
+}
+
+// Each of many segments chooses its source at random.
+class SyncSourceTest : public SubstituteTest {
+ protected:
+  SyncSourceTest() : SubstituteTest(/*storage_count=*/4, /*slot_count=*/8) {}
+};
+
+TEST_F(SyncSourceTest, ReturningHomeCopiesFromAReplicaWithTheChangeLog) {
+  // The servers trim their change logs.
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_OK(WriteDisk());
+    simulation_.RunFor(6s);
+  }
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(WriteBlock(0));
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(20s);
+  ASSERT_EQ(CountReplicas("current"), 2);
+  const uint64_t initial_bytes = GetRepairBytes();
+  left_->Start();
+  right_->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_EQ(GetRepairBytes() - initial_bytes, kBlockSize);
+}
+
+TEST_F(SubstituteTest, HomesMergeTheWritesOfARestartedSubstitute) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute());
+  ASSERT_OK(ReadDisk());
+}
+
+class OnlySubstituteTest : public SubstituteTest {
+ protected:
+  OnlySubstituteTest() : SubstituteTest(/*storage_count=*/4) {}
+};
+
+TEST_F(OnlySubstituteTest, KnownBugHomesCannotMergeASubstituteThatRejoined) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute());
+  const Status status = RunRequest(kReadFirstBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  third_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SubstituteTest, ServerInMaintenanceIsNoLastCopyAfterItsRestart) {
+  ASSERT_OK(SetMaintenance(*left_));
+  left_->Kill();
+  left_->Start();
+  ASSERT_OK(WaitForState(*left_, "current"));
+  simulation_.RunFor(5s);
+  ASSERT_OK(SetMaintenance(*right_));
+  EXPECT_EQ(SetMaintenance(*third_).code(), StatusCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,111 @@
+// Pairs of histories that no running node can tell apart. One of each pair must serve without an
+// operator, so the other, an expected failure, serves old data until its witness returns.
+
+#include <gtest/gtest-spi.h>
+
+#include <array>
+
+#include "simulation/scenarios/recovery_scenario.h"
+
+namespace petal {
+namespace {
+
+class WitnessLimitTest : public RecoveryScenario {
+ protected:
+  WitnessLimitTest() : RecoveryScenario({.storage_count = 2}, /*slot_count=*/2) {}
+
+  // Bypasses the History, which would fail the test for old data. Returns no bytes if the read
+  // fails or waits.
+  std::vector<uint8_t> ReadFirstBlock(size_t gateway_index) {
+    const auto disks = GetGateway(gateway_index).ListDisks();
+    if (disks.empty()) return {};
+    const auto block = std::make_shared<std::vector<uint8_t>>(kBlockSize);
+    const auto is_read = std::make_shared<bool>(false);
+    disks.front()->Read(0, *block,
+                        [block, is_read](const Status& status) { *is_read = status.ok(); });
+    return simulation_.RunUntil([&] { return *is_read; }, 30s) ? *block : std::vector<uint8_t>();
+  }
+
+  // Returns whether gateway-1 takes the disk from the stopped gateway-0, and reads the first write.
+  bool ReadsFirstWriteAfterTakeover(bool restores_images) {
+    const std::vector<uint8_t> first_block = ReadFirstBlock(0);
+    StopMetadata();
+    const std::array images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
+    if (restores_images) {
+      EXPECT_TRUE(WriteDisk().ok());
+    }
+    GetGateway(0).Kill();
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node != &GetGateway(0)) node->PowerOff();
+    }
+    for (size_t index = 0; restores_images && index < images.size(); ++index)
+      GetStorage(index).RestoreImage(images[index]);
+    for (SimulatedNode* node : cluster_.ListNodes()) {
+      if (node != &GetGateway(0)) node->Start();
+    }
+    simulation_.RunFor(10s);
+    ForceTakeover().IgnoreError();
+    return !first_block.empty() && ReadFirstBlock(1) == first_block;
+  }
+
+  // Returns whether gateway-0 reads the first write after a recovery beside a stopped gateway that
+  // has registered only while storage-1 was down, and after the image of storage-0.
+  bool ReadsFirstWriteAfterRecovery(bool restores_image) {
+    const std::vector<uint8_t> first_block = ReadFirstBlock(0);
+    const std::string first_attachment = "name: 'disk' gateway: 'gateway-0'";
+    EXPECT_TRUE(cluster_.CallAdmin("detach_disk", first_attachment).ok());
+    simulation_.RunFor(21s);
+    const StorageNode::Image image = GetStorage(0).SaveImage();
+    GetStorage(1).Kill();
+    if (restores_image) WriteThroughNewGateway();
+    DestroyMetadata();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+    GetStorage(0).PowerOff();
+    if (restores_image) GetStorage(0).RestoreImage(image);
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+    if (!RunMetadataRecovery(cluster_, GetMetadata(0), {}).ok()) return false;
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+    simulation_.RunFor(10s);
+    cluster_.CallAdmin("attach_disk", first_attachment).IgnoreError();
+    return !first_block.empty() && ReadFirstBlock(0) == first_block;
+  }
+
+  void WriteThroughNewGateway() {
+    SimulatedProcess process(simulation_, "new-gateway");
+    const auto& client = process.Emplace<std::unique_ptr<Client>>(
+        Client::Start(process, process.GetNetwork(),
+                      {.cluster = cluster_.GetConfig().cluster,
+                       .name = "new-gateway",
+                       .instance_id = 1,
+                       .uri_template = "nbd://new-gateway/{}"}));
+    simulation_.RunFor(1s);
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'new-gateway'"));
+    const std::vector<uint8_t> data(kBlockSize, 1);
+    bool is_written = false;
+    client->FindDisk("disk")->Write(0, data,
+                                    [&](const Status& status) { is_written = status.ok(); });
+    EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+    process.Crash(CrashKind::kKill);
+  }
+};
+
+TEST_F(WitnessLimitTest, PowerLossWithoutTheOwnerNeedsNoOperator) {
+  EXPECT_TRUE(ReadsFirstWriteAfterTakeover(/*restores_images=*/false));
+}
+
+TEST_F(WitnessLimitTest, KnownBugTwoImagesServeWhileTheOwnerIsDown) {
+  const bool has_old_data = ReadsFirstWriteAfterTakeover(/*restores_images=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+}
+
+TEST_F(WitnessLimitTest, RecoveryAfterARebootNeedsNoOption) {
+  EXPECT_TRUE(ReadsFirstWriteAfterRecovery(/*restores_image=*/false));
+}
+
+TEST_F(WitnessLimitTest, KnownBugRecoveryAwaitsNoUnrecordedGateway) {
+  const bool has_old_data = ReadsFirstWriteAfterRecovery(/*restores_image=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+}
+
+}  // namespace
+}  // namespace petal
