@@ -16,7 +16,8 @@ from harness.cluster import LocalCluster
 # its `operation` or `kind` label.
 Values = dict[str, float]
 
-_SAMPLE_PATTERN = re.compile(r"^petal_(\w+_total|storage_used_bytes)(?:\{(.*)\})? (\S+)$", re.M)
+_SAMPLE_PATTERN = re.compile(
+    r"^petal_(\w+_(?:total|sum|count)|storage_used_bytes)(?:\{(.*)\})? (\S+)$", re.M)
 _LABEL_PATTERN = re.compile(r'(?:operation|kind)="(\w+)"')
 _SCRAPE_TIMEOUT_SECONDS = 0.4
 

@@ -56,6 +56,9 @@ RUNS = {
     "server-death": (f"{EXPERIMENT} --scenario silent", "read_stall_ms="),
     "snapshots": (f"{CLUSTER} --disk-mib 8 --seconds 0.2 --rounds 1", "longest_write_in_delete_ms"),
     "stalls": (f"{EXPERIMENT} --rate 200", "pause_return="),
+    "time-breakdown": (f"{CLUSTER} --servers 3 --joining 0 --devices 1 --gateways 1 --generators 1 "
+                       "--disks 2 --disk-size 2M --rate 200 --setup-seconds 4 --time-scale 0.1 "
+                       "steady", r"(?s)steady \| gateway \| .*read its disks back \| 1 \|"),
     "tls_cost": ("", "with TLS"),
     "vm-cost": (f"{CLUSTER} --servers 3 --protocol nbd --seconds 1", "guest_iops=[1-9]"),
     "workloads": (f"{CLUSTER} --suites light-load --seconds 0.5", "=[1-9]"),
