@@ -1,11 +1,14 @@
-# E30: `server add-device` writes to a removed store before it refuses it (open)
+# E30: `server add-device` wrote to a removed store before it refused it
 
 **Found by** an independent tester (a model) of the block store.
 
-**Symptom.** Commit blocks of the refused device change.
+**Symptom.** Commit blocks of the refused device changed.
 
-**Cause.** The store is opened, which commits, before it is identified.
+**Cause.** Only the leader knows that a store was removed, and it learned the store's UUID from the registration, which follows the first commit.
 
-**Tried.** No fix yet.
+**Fix.** The leader's `open_device` request lists the UUIDs of the removed stores. The server compares them after it has read the store, and before its first write.
+The registration still refuses the store if either node runs 0.6.0.
 
-**Test.** The expected failure `test_add_device_leaves_a_removed_store_unchanged`.
+**Cost.** That request grows by 35 bytes for each store that was ever removed.
+
+**Test.** `test_add_device_leaves_a_removed_store_unchanged`.

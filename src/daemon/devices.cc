@@ -107,7 +107,7 @@ Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem:
 
 // Decides whether this server may write to a store that it has read.
 struct StoreAdmission {
-  Task<Status> operator()(std::string /*uuid*/, std::string properties) const {
+  Task<Status> operator()(std::string uuid, std::string properties) const {
     // The server has started without this device.
     PETAL_CO_RETURN_IF_ERROR(pending.failure);
     const Status ownership =
@@ -115,6 +115,7 @@ struct StoreAdmission {
     if (absl::IsFailedPrecondition(ownership))
       co_return absl::InvalidArgumentError(ownership.message());
     PETAL_CO_RETURN_IF_ERROR(ownership);
+    if (pending.check_uuid) PETAL_CO_RETURN_IF_ERROR(pending.check_uuid(uuid));
     pending.is_timeout_suspended = true;
     const Status status = co_await registry.CheckUuids(loop, label, GetOpenTimeout(cluster));
     pending.is_timeout_suspended = false;

@@ -20,6 +20,7 @@ inline Duration GetOpenTimeout(const ClusterOptions& cluster) {
 
 // Owns the buffers of a store that is being opened. Destruction waits for a hung device.
 struct PendingStore {
+  StoreUuidCheck check_uuid;
   // Why the device was left out.
   Status failure;
   bool is_regular_file = false;

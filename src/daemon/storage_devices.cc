@@ -114,13 +114,16 @@ DeviceInventory DeviceTable::ListDevices() {
   return inventory;
 }
 
-Task<ThreadDevices::OpenResult> ThreadDevices::OpenDevice(const DeviceConfig& device) {
+Task<ThreadDevices::OpenResult> ThreadDevices::OpenDevice(const DeviceConfig& device,
+                                                          StoreUuidCheck check_uuid) {
+  PendingStore& pending = pending_stores_.emplace_back();
+  pending.check_uuid = std::move(check_uuid);
   return OpenStorageDevice(loop_, device, daemon_.config, daemon_.cluster, *daemon_.registry,
-                           *daemon_.host_counters, pending_stores_.emplace_back());
+                           *daemon_.host_counters, pending);
 }
 
 Task<> ThreadDevices::OpenDeviceInto(const DeviceConfig& device, Future<OpenResult>& result) {
-  OpenResult opened = co_await OpenDevice(device);
+  OpenResult opened = co_await OpenDevice(device, nullptr);
   if (opened.ok()) daemon_.devices.RecordOpen(device.label);
   result.GetSetter()(std::move(opened));
 }
@@ -168,7 +171,8 @@ DeviceInventory ThreadDevices::ListDevices() {
   return inventory;
 }
 
-Task<ThreadDevices::OpenResult> ThreadDevices::OpenAddedDevice(const DeviceConfig& device) {
+Task<ThreadDevices::OpenResult> ThreadDevices::OpenAddedDevice(const DeviceConfig& device,
+                                                               StoreUuidCheck check_uuid) {
   if (device.label.starts_with('~') || device.label.find('\n') != std::string::npos)
     co_return absl::InvalidArgumentError(
         "a device's path cannot start with '~', or have a newline");
@@ -178,17 +182,18 @@ Task<ThreadDevices::OpenResult> ThreadDevices::OpenAddedDevice(const DeviceConfi
   if (absl::IsAlreadyExists(lock_status)) co_return lock_status;
   if (absl::IsFailedPrecondition(lock_status)) co_return MakeInUseError(GetMessage(lock_status));
   daemon_.registry->ExpectDevice(device.label);
-  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice opened, co_await OpenDevice(device));
+  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice opened, co_await OpenDevice(device, check_uuid));
   auto addition = StartBlockingCall(
       std::bind_front(&AddedDevices::AddLabel, daemon_.added_devices, device.label));
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForBlockingCall(loop_, addition));
   co_return opened;
 }
 
-Task<StatusOr<StorageDevice>> ThreadDevices::AddDevice(std::string label) {
+Task<StatusOr<StorageDevice>> ThreadDevices::AddDevice(std::string label,
+                                                       StoreUuidCheck check_uuid) {
   const DeviceConfig device = daemon_.config.DescribeAddedDevice(label);
   PETAL_CO_RETURN_IF_ERROR(daemon_.devices.BeginOpen(device));
-  OpenResult opened = co_await OpenAddedDevice(device);
+  OpenResult opened = co_await OpenAddedDevice(device, check_uuid);
   if (!opened.ok()) {
     RecordClosedDevice(label, GetMessage(opened.status()));
     co_return ConvertAdditionError(opened.status());

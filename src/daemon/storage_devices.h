@@ -62,7 +62,7 @@ class ThreadDevices final : public DeviceHost {
   Task<StatusOr<std::vector<StorageDevice>>> OpenConfiguredDevices(uint32_t thread_index);
 
   DeviceInventory ListDevices() override;
-  Task<StatusOr<StorageDevice>> AddDevice(std::string label) override;
+  Task<StatusOr<StorageDevice>> AddDevice(std::string label, StoreUuidCheck check_uuid) override;
   void RecordClosedDevice(const std::string& label, const std::string& reason) override;
   Task<Status> ForgetDevice(std::string label) override;
   Status ExchangeRefusal(const std::string& label, Status refusal) override {
@@ -72,9 +72,9 @@ class ThreadDevices final : public DeviceHost {
  private:
   using OpenResult = StatusOr<StorageDevice>;
 
-  Task<OpenResult> OpenDevice(const DeviceConfig& device);
+  Task<OpenResult> OpenDevice(const DeviceConfig& device, StoreUuidCheck check_uuid);
   Task<> OpenDeviceInto(const DeviceConfig& device, Future<OpenResult>& result);
-  Task<OpenResult> OpenAddedDevice(const DeviceConfig& device);
+  Task<OpenResult> OpenAddedDevice(const DeviceConfig& device, StoreUuidCheck check_uuid);
 
   UringLoop& loop_;
   StorageDaemon& daemon_;

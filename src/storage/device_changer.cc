@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "protocol/error_codes.h"
 
@@ -16,7 +18,7 @@ constexpr Duration kIdlePollInterval = 20ms;
 Task<> DeviceChanger::AnswerRequest(pb::Request request, Responder responder) {
   Status status;
   if (request.has_open_device()) {
-    status = co_await OpenDevice(request.open_device());
+    status = co_await OpenDevice(request);
   } else if (request.has_release_device()) {
     status = co_await host_.ForgetDevice(request.release_device());
     RetireForgottenStores();
@@ -35,9 +37,14 @@ LocalStore* DeviceChanger::FindStore(const std::string& label) const {
   return nullptr;
 }
 
-Task<Status> DeviceChanger::OpenDevice(const std::string& label) {
+Task<Status> DeviceChanger::OpenDevice(const pb::Request& request) {
+  const std::string& label = request.open_device();
   PETAL_CO_RETURN_IF_ERROR(host_.ExchangeRefusal(label, absl::OkStatus()));
-  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice device, co_await host_.AddDevice(label));
+  const StoreUuidCheck check_uuid = [uuids = request.removed_store_uuids()](const auto& uuid) {
+    if (std::ranges::count(uuids, uuid) == 0) return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format("it {}", kRemovedStoreMessage));
+  };
+  PETAL_CO_ASSIGN_OR_RETURN(StorageDevice device, co_await host_.AddDevice(label, check_uuid));
   const StatusOr<LocalStore*> store = delegate_.AddStore(std::move(device));
   if (!store.ok()) {
     host_.RecordClosedDevice(label, GetMessage(store.status()));

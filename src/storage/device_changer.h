@@ -2,12 +2,16 @@
 
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/channel.h"
 #include "storage/store_set.h"
 
 namespace petal {
+
+inline constexpr std::string_view kRemovedStoreMessage =
+    "was removed from the cluster; format it to use it again";
 
 // Opens and closes the devices of a running storage thread at the leader's request.
 class DeviceChanger {
@@ -36,7 +40,7 @@ class DeviceChanger {
 
  private:
   Task<> AnswerRequest(pb::Request request, Responder responder);
-  Task<Status> OpenDevice(const std::string& label);
+  Task<Status> OpenDevice(const pb::Request& request);
   Status CloseDevice(const std::string& label);
 
   LocalStore* FindStore(const std::string& label) const;

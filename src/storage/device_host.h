@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -38,6 +39,9 @@ struct DeviceInventory {
   bool is_complete = false;
 };
 
+// Decides whether the store with `uuid` may be opened for writing. May be null.
+using StoreUuidCheck = std::function<Status(const std::string& uuid)>;
+
 // One thread's access to the devices of its process.
 class DeviceHost {
  public:
@@ -46,7 +50,8 @@ class DeviceHost {
   virtual DeviceInventory ListDevices() = 0;
   // Opens the store at `label`, which a blank file gets first, and durably makes the device one of
   // the server's. Returns Unavailable while any thread has that label open, or is opening it.
-  virtual Task<StatusOr<StorageDevice>> AddDevice(std::string label) = 0;
+  // An error of `check_uuid` leaves the device unchanged.
+  virtual Task<StatusOr<StorageDevice>> AddDevice(std::string label, StoreUuidCheck check_uuid) = 0;
   // The device stays one of the server's, and is reported with `reason`.
   virtual void RecordClosedDevice(const std::string& label, const std::string& reason) = 0;
   // Durably reverses AddDevice, and ends the reports of the device. Returns NotFound if the server

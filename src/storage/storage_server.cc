@@ -237,7 +237,7 @@ class StorageNode final : public StorageServer,
                                           result.is_rolled_back());
     store.GetProperties().SetInstallationId(installation_id);
     if (result.id() != 0) return device_changer_.HandleRegistration(store, absl::OkStatus());
-    const std::string removal = "was removed from the cluster; format it to use it again";
+    const std::string removal(kRemovedStoreMessage);
     const std::string& refusal = result.refusal();
     device_changer_.HandleRegistration(
         store, absl::FailedPreconditionError(refusal.empty() ? "it " + removal : refusal));

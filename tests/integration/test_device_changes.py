@@ -67,7 +67,6 @@ def test_device_is_replaced_without_a_restart(new_cluster: LocalCluster, copy_co
         assert list_devices(cluster)[new_label]["replica_count"] > 0
 
         assert "removed" in cluster.get_error("server", "add-device", NODE, "data/device-0")
-        wait_until(lambda: cluster.read_log(NODE).count("is closed") == 2, "the device is closed")
         run_petal("storage", "format", "--erase-data", old_path)
         cluster.run("server", "add-device", NODE, "data/device-0")
         cluster.wait_until_healthy()
@@ -127,6 +126,22 @@ def test_device_with_data_is_refused_and_unchanged(new_cluster: LocalCluster) ->
     cluster.manage("start-node", NODE)
     wait_for_no_problems(cluster)
     assert set(list_devices(cluster)) == {"data/device-0", "data/device-1"}
+
+
+def test_add_device_leaves_a_removed_store_unchanged(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.create("--devices", 2, "--device-size", "64M", server_count=2)
+    write_pattern(cluster.create_attached_disk("a", 16 * MIB), seed=1)
+    for command in ("drain", "remove"):
+        cluster.run("server", command, "storage-0", "--device", "data/device-1")
+    cluster.wait_for_log("storage-0", "device data/device-1 is closed")
+    path = cluster.directory / "storage-0/data/device-1"
+    content = path.read_bytes()
+    error = cluster.get_error("--timeout", 120, "server", "add-device", "storage-0", path)
+    assert "removed from the cluster; format" in error
+    is_unchanged = path.read_bytes() == content
+    assert is_unchanged, "the refused device has changed"
+    wait_for_no_problems(cluster)
 
 
 def test_added_device_that_no_longer_opens_can_be_removed(new_cluster: LocalCluster) -> None:

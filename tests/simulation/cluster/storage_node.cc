@@ -77,7 +77,7 @@ void StorageNode::ClearHostMemory() {
 
 void StorageNode::Launch() { GetProcess().Emplace<TaskScope>().Spawn(OpenStoresAndServe()); }
 
-Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
+Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index, StoreUuidCheck check_uuid) {
   SimulatedProcess& process = GetProcess();
   const std::string label = GetDriveLabel(index);
   open_stores_[label] = nullptr;
@@ -87,6 +87,11 @@ Task<StatusOr<StorageDevice>> StorageNode::OpenDrive(size_t index) {
   BlockStoreOptions store_options = GetConfig().block_store;
   store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
   store_options.defers_background_work = true;
+  if (check_uuid) {
+    store_options.admit_store = [&check_uuid](std::string uuid, std::string) -> Task<Status> {
+      co_return check_uuid(uuid);
+    };
+  }
   auto store = co_await BlockStore::Open(process, *device, store_options);
   if (absl::IsNotFound(store.status())) {
     store = co_await BlockStore::Format(process, *device, store_options);
@@ -112,11 +117,11 @@ DeviceInventory StorageNode::ListDevices() {
   return inventory;
 }
 
-Task<StatusOr<StorageDevice>> StorageNode::AddDevice(std::string label) {
+Task<StatusOr<StorageDevice>> StorageNode::AddDevice(std::string label, StoreUuidCheck check_uuid) {
   for (size_t index = 0; index < drives_.size(); ++index) {
     if (GetDriveLabel(index) != label) continue;
     if (drives_[index]->IsOpen()) co_return absl::UnavailableError("the drive is open");
-    StatusOr<StorageDevice> device = co_await OpenDrive(index);
+    StatusOr<StorageDevice> device = co_await OpenDrive(index, check_uuid);
     if (device.ok()) unlisted_labels_.erase(label);
     co_return device;
   }
@@ -142,7 +147,7 @@ Task<> StorageNode::OpenStoresAndServe() {
   std::vector<StorageDevice> devices;
   for (size_t index = 0; index < drives_.size(); ++index) {
     if (unlisted_labels_.contains(GetDriveLabel(index))) continue;
-    StatusOr<StorageDevice> device = co_await OpenDrive(index);
+    StatusOr<StorageDevice> device = co_await OpenDrive(index, nullptr);
     if (device.ok()) {
       devices.push_back(*std::move(device));
     } else if (is_damaged_) {

@@ -54,10 +54,10 @@ class StorageNode final : public SimulatedNode, private DeviceHost {
   void ClearHostMemory() override;
   Task<> OpenStoresAndServe();
   void UpdateStores();
-  Task<StatusOr<StorageDevice>> OpenDrive(size_t index);
+  Task<StatusOr<StorageDevice>> OpenDrive(size_t index, StoreUuidCheck check_uuid);
 
   DeviceInventory ListDevices() override;
-  Task<StatusOr<StorageDevice>> AddDevice(std::string label) override;
+  Task<StatusOr<StorageDevice>> AddDevice(std::string label, StoreUuidCheck check_uuid) override;
   void RecordClosedDevice(const std::string& label, const std::string& reason) override;
   Task<Status> ForgetDevice(std::string label) override;
   Status ExchangeRefusal(const std::string& label, Status refusal) override {

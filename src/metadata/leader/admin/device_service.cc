@@ -91,6 +91,9 @@ Task<Status> DeviceService::AddDevice(const pb::AdminRequest::AddDevice& request
         fmt::format("{} is not connected to the leader; start it first", name));
   }
   call.set_open_device(label);
+  for (const auto& [uuid, may_register] : state.former_stores) {
+    if (!may_register) call.add_removed_store_uuids(uuid);
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await CallThread(*channels.front(), call));
   co_return absl::UnavailableError(fmt::format("{} has not yet registered device {}", name, label));
 }
