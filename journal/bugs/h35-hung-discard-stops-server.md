@@ -14,10 +14,11 @@
 | `open`, `flock`, `fstatfs`, `lseek` and `stat` of a device that is being opened | on another thread, with a timeout |
 | `realpath` of every device in `server add-device` | on another thread |
 | the destructor of a retired device, during a discard, a move or a read of the metadata scrub | it is closed once `Device::HasPendingOperation` is false |
+| `flock` and `close` of an idle device, which wait on a hung FUSE or network file system | on another thread; the next open waits for the lock, as it does after a killed process |
 
-`close` of an idle retired device remains on the event loop. It waits only on a FUSE or network file system whose server hangs at that moment.
+Only a server with a `rate_limit`, which is for experiments, still makes such a call on its event loop: it reads the file `DEVICE.slowdown`.
 
 **Cost.** For a file that is not on ext4, XFS or tmpfs, a kernel worker runs `statx` once a second. Without that, a file that its file server had enlarged was
 never noticed, as an independent tester (a model) of this fix found. The project has no test of that case, which needs a FUSE server.
 
-**Test.** `test_hung_discard_stops_no_other_device`. It needs loop devices, and shows the defect from Linux 6.15 on.
+**Tests.** `UringDeviceTest.DestructionDoesNotWaitForClose`, and `test_hung_discard_stops_no_other_device`. The latter needs loop devices, and shows the defect from Linux 6.15 on.

@@ -178,10 +178,12 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
                                      ", unless the device is write-protected");
   }
   PETAL_CO_RETURN_IF_ERROR(opened.status());
-  // The kernel sets the size of a disk whose controller has failed to 0.
-  if (opened->size == 0) co_return absl::UnavailableError("its size is 0");
   pending.is_regular_file = opened->is_regular;
-  co_return MakeUringDevice(loop, *std::move(opened));
+  // Unlike `opened`, it closes the file without blocking.
+  std::unique_ptr<Device> uring_device = MakeUringDevice(loop, *std::move(opened));
+  // The kernel sets the size of a disk whose controller has failed to 0.
+  if (uring_device->GetSize() == 0) co_return absl::UnavailableError("its size is 0");
+  co_return uring_device;
 }
 
 }  // namespace

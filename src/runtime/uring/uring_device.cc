@@ -17,6 +17,7 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <system_error>
 #include <thread>
 
 #include "runtime/object_pool.h"
@@ -67,6 +68,20 @@ uint64_t GetCachedSize(int descriptor, bool is_regular) {
   return result == 0 ? attributes.stx_size : 0;
 }
 
+// Both calls can wait for a hung device or file server, so another thread makes them.
+void StartUnlockAndClose(FileDescriptor file) {
+  // Closing is not enough: a completed request may reference the file until the next poll.
+  const auto close_file = [file = std::make_shared<FileDescriptor>(std::move(file))] {
+    flock(file->Get(), LOCK_UN);
+    *file = FileDescriptor();
+  };
+  try {
+    std::thread(close_file).detach();
+  } catch (const std::system_error&) {
+    close_file();
+  }
+}
+
 class UringDevice final : public Device {
  public:
   UringDevice(UringLoop& loop, DeviceFile file)
@@ -90,8 +105,7 @@ class UringDevice final : public Device {
   ~UringDevice() override {
     requests_ = {};  // Waits for the kernel.
     if (discard_result_.valid()) discard_result_.wait();
-    // Closing is not enough: a completed request may reference the file until the next poll.
-    flock(file_.Get(), LOCK_UN);
+    StartUnlockAndClose(std::move(file_));
   }
 
   uint64_t GetSize() const override {

@@ -16,6 +16,7 @@ namespace petal {
 // `path` does not exist, and with FailedPrecondition if it is locked or mounted. It blocks for up
 // to 1 s for the lock, which a killed process holds until its last write has finished.
 // A file supports discards if it has a hole, or if `is_sparse` is set.
+// The lock is released shortly after the device's destruction, by another thread.
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path,
                                                   bool is_sparse = false);
 

@@ -1,6 +1,8 @@
 #include "runtime/uring/uring_device.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -153,6 +155,28 @@ TEST_P(UringDeviceTest, RateLimitQueuesByOperationsAndBytes) {
   device->Write(0, image->GetBlocks(512, 512), Track());
   EXPECT_EQ(WaitForAll(), absl::OkStatus());
   EXPECT_GE(loop->GetTime() - start_time, 40ms);
+}
+
+// close(2) blocks on a lingering socket with unsent data, as on a file of a hung file server.
+TEST_P(UringDeviceTest, DestructionDoesNotWaitForClose) {
+  constexpr std::chrono::seconds kLingerTime = 10s;
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t address_size = sizeof(address);
+  ASSERT_EQ(bind(listener.Get(), generic_address, address_size), 0);
+  ASSERT_EQ(listen(listener.Get(), 1), 0);
+  ASSERT_EQ(getsockname(listener.Get(), generic_address, &address_size), 0);
+  ASSERT_EQ(connect(connection.Get(), generic_address, address_size), 0);
+  while (send(connection.Get(), image->bytes.data(), kDeviceSize, MSG_DONTWAIT) > 0) continue;
+  const linger option{.l_onoff = 1, .l_linger = kLingerTime.count()};
+  ASSERT_EQ(setsockopt(connection.Get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option)), 0);
+  device = MakeUringDevice(*loop, {.descriptor = std::move(connection)});
+
+  const Time start_time = std::chrono::steady_clock::now();
+  device.reset();
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, kLingerTime / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, UringDeviceTest, testing::Values("/var/tmp", "/dev/shm"));
