@@ -31,11 +31,14 @@ class RuleRunner {
   bool HasDirectPath(StoreId store) const;
 
   // Returns rule(facts, arguments..., actions), with as many candidates as the rule requests.
+  // Returns nothing if the disk has been deleted since the facts were collected.
   template <typename Rule, typename... Arguments>
-  auto RunRule(Rule rule, SegmentId id, SegmentFacts facts, const Arguments&... arguments) {
+  std::optional<SegmentConfig> RunRule(Rule rule, SegmentId id, SegmentFacts facts,
+                                       const Arguments&... arguments) {
+    if (context_.state.FindSegment(id) == nullptr) return std::nullopt;
     while (true) {
       RuleActions actions;
-      auto result = rule(facts, arguments..., actions);
+      std::optional<SegmentConfig> result = rule(facts, arguments..., actions);
       if (actions.candidate_request && AddCandidate(id, *actions.candidate_request, facts))
         continue;
       ExecuteActions(id, actions);

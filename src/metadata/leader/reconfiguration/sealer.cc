@@ -73,6 +73,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
                             members->second.count > kUndelayedTailMemberCount;
     co_return is_activated && !is_blocked ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
+  if (context_.state.FindSegment(id) == nullptr) tail_members_.erase(id);
   RecordWatermark(attempt);
   // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
   const auto& replicas = segment.config.replicas;
