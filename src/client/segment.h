@@ -62,6 +62,7 @@ class Segment {
   // Renews the leases that end within `margin`.
   bool HasLease() const { return write_set_.HasLease(); }
   void VoidLease() { write_set_.VoidLease(); }
+  Time GetVoidLeaseEnd() const { return write_set_.GetVoidLeaseEnd(); }
   void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
   // Sends each member this client's present SpaceReservation, ahead of any later write.
   void SendReservations();

@@ -155,7 +155,7 @@ void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks
   Segment& segment = segments_[assembly->segment];
   if (read.operation == IoOperation::kRead && segment.IsKnownAbsent(read.layer, blocks)) {
     MarkCovered("client.direct_parent_read");
-    return ReadParentPart(assembly, blocks);
+    return ReadParentPart(assembly, blocks, /*is_direct=*/true);
   }
   ++assembly->pending_part_count;
   const auto on_done = [this, assembly, blocks](const Status& status, ByteSpan payload) {
@@ -197,13 +197,20 @@ void CloneReader::HandleOwnData(const AssemblyPointer& assembly, BlockRange bloc
   FinishPart(*assembly, blocks, status, payload.subspan(sizeof(uint64_t)));
 }
 
-void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks) {
+void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks,
+                                 bool is_direct) {
   MarkCovered("client.parent_read");
   assembly->has_parent_part = true;
+  const bool needs_lease = is_direct && assembly->read.layer == kTopLayer;
+  const Time void_lease_end = segments_[assembly->segment].GetVoidLeaseEnd();
   const auto begin_part = [&](BlockRange part) {
     ++assembly->pending_part_count;
-    return [this, assembly, part](const Status& status, ByteSpan payload) {
-      if (!assembly->is_cancelled) FinishPart(*assembly, part, status, payload);
+    return [=, this](const Status& status, ByteSpan payload) {
+      if (assembly->is_cancelled) return;
+      if (!needs_lease || segments_[assembly->segment].GetVoidLeaseEnd() == void_lease_end)
+        return FinishPart(*assembly, part, status, payload);
+      ReadOwnPart(assembly, part);
+      FinishPart(*assembly, part, absl::OkStatus(), {});
     };
   };
   CloneReader* const found_parent = FindParent();
@@ -219,28 +226,32 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
   const uint64_t step = limit == 0 ? blocks.GetCount() : limit;
   for (uint64_t begin = blocks.begin; begin < blocks.end; begin += step) {
     const BlockRange part{begin, std::min(begin + step, blocks.end)};
-    parent.ReadForClone(assembly->segment, {.operation = operation,
-                                            .blocks = part,
-                                            .layer = link_.layer(),
-                                            .on_done = begin_part(part),
-                                            .base_layer = assembly->read.base_layer,
-                                            .cancellation = assembly});
+    parent.ReadForClone(assembly->segment,
+                        {.operation = operation,
+                         .blocks = part,
+                         .layer = link_.layer(),
+                         .on_done = begin_part(part),
+                         .base_layer = assembly->read.base_layer,
+                         .cancellation = assembly},
+                        is_direct);
   }
 }
 
-void CloneReader::ReadForClone(uint32_t segment, SegmentRead read) {
+void CloneReader::ReadForClone(uint32_t segment, SegmentRead read, bool needs_new_request) {
   has_served_clone_ = true;
   const auto [entry, is_new] = shared_reads_.try_emplace(
       {segment, read.blocks, read.layer, read.base_layer, read.operation});
-  const SegmentRead& added = entry->second.emplace_back(std::move(read));
+  const SegmentRead& added =
+      entry->second.emplace_back(SharedRead{std::move(read), needs_new_request && !is_new}).read;
   if (!is_new) return MarkCovered("client.shared_parent_read");
   const auto on_done = [this, segment, position = entry](const Status& status, ByteSpan payload) {
-    std::vector<SegmentRead> reads = std::move(shared_reads_.extract(position).mapped());
+    std::vector<SharedRead> reads = std::move(shared_reads_.extract(position).mapped());
     // The request ends with the first read, and the others then need another.
-    const bool is_cancelled = !status.ok() && reads.front().IsCancelled();
-    for (SegmentRead& each : reads) {
-      is_cancelled && !each.IsCancelled() ? ReadForClone(segment, std::move(each))
-                                          : each.on_done(status, payload);
+    const bool is_cancelled = !status.ok() && reads.front().read.IsCancelled();
+    for (auto& [each, needs_next_request] : reads) {
+      (is_cancelled || needs_next_request) && !each.IsCancelled()
+          ? ReadForClone(segment, std::move(each))
+          : each.on_done(status, payload);
     }
   };
   Read(segment, {.operation = added.operation,

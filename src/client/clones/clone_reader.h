@@ -49,6 +49,10 @@ class CloneReader {
  private:
   struct Assembly;
   using AssemblyPointer = std::shared_ptr<Assembly>;
+  struct SharedRead {
+    SegmentRead read;
+    bool needs_next_request = false;
+  };
 
   // Returns null without a parent, or if that is lost.
   CloneReader* FindParent() const;
@@ -58,9 +62,12 @@ class CloneReader {
   void ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks);
   void HandleOwnData(const AssemblyPointer& assembly, BlockRange blocks, const Status& status,
                      ByteSpan payload);
-  void ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks);
-  // As Read of a snapshot, but equal reads of several clones share one request.
-  void ReadForClone(uint32_t segment, SegmentRead read);
+  // `is_direct` means that no replica of this disk has been asked for `blocks`. Only the clock
+  // report for the parent's request can then show that the lease had ended.
+  void ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks, bool is_direct = false);
+  // As Read of a snapshot, but equal reads of several clones share one request. With
+  // `needs_new_request`, it shares none that precedes the call.
+  void ReadForClone(uint32_t segment, SegmentRead read, bool needs_new_request = false);
   void FinishPart(Assembly& assembly, BlockRange blocks, const Status& status, ByteSpan payload);
 
   ClientContext& context_;
@@ -71,7 +78,7 @@ class CloneReader {
   bool has_served_clone_ = false;
   std::list<AssemblyPointer> assemblies_;
   // The reads that wait for each request of ReadForClone.
-  std::map<std::tuple<uint32_t, BlockRange, Layer, Layer, IoOperation>, std::vector<SegmentRead>>
+  std::map<std::tuple<uint32_t, BlockRange, Layer, Layer, IoOperation>, std::vector<SharedRead>>
       shared_reads_;
 };
 

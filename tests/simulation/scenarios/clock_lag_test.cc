@@ -1,7 +1,5 @@
 // A gateway whose clock is slow, or omits a suspension, reads no old data after a takeover.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -78,27 +76,55 @@ TEST_F(ClockLagTest, SlowOwnerKeepsReadingWhileItCanRenewItsLease) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(ClockLagTest, KnownBugSuspendedOwnerOfACloneReadsItsParent) {
-  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'base'"));
-  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'clone' parent: 'disk@base'"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0'"));
-  // Bypasses the History, which would fail the test for old data.
-  const auto read_clone = [&] {
+class CloneClockLagTest : public ClockLagTest {
+ protected:
+  // gateway-0 reads the clone's first block directly from the parent, and reaches only left_.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClockLagTest::SetUp());
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'base'"));
+    ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'clone' parent: 'disk@base'"));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0'"));
+    for (int count = 0; count < 100; ++count) ASSERT_TRUE(WaitForRead(StartRead()));
+    ASSERT_TRUE(HasReached("client.direct_parent_read"));
+    cluster_.SplitNetwork({&GetGateway(0), left_});
+  }
+
+  // Bypasses the History, which would fail the test for old data. The flag is set on success.
+  std::shared_ptr<bool> StartRead() {
     const auto block = std::make_shared<std::vector<uint8_t>>(kBlockSize);
-    const auto is_read = std::make_shared<bool>(false);
+    auto is_read = std::make_shared<bool>(false);
     GetGateway(0).ListDisks().front()->Read(
         0, *block, [block, is_read](const Status& status) { *is_read = status.ok(); });
+    return is_read;
+  }
+
+  bool WaitForRead(const std::shared_ptr<bool>& is_read) {
     return simulation_.RunUntil([&] { return *is_read; }, 10s);
-  };
-  for (int count = 0; count < 100; ++count) ASSERT_TRUE(read_clone());
-  ASSERT_TRUE(HasReached("client.direct_parent_read"));
-  cluster_.SplitNetwork({&GetGateway(0), left_});
-  SuspendGateway([&] {
-    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-1' force: true"));
-    ASSERT_OK(cluster_.RunRequest(GetGateway(1), "clone", kWriteFirstBlock));
-  });
-  const bool has_old_data = read_clone();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+  }
+
+  void OverwriteCloneDuringSuspension() {
+    SuspendGateway([&] {
+      ASSERT_OK(
+          cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-1' force: true"));
+      ASSERT_OK(cluster_.RunRequest(GetGateway(1), "clone", kWriteFirstBlock));
+    });
+  }
+};
+
+TEST_F(CloneClockLagTest, SuspendedOwnerOfACloneDoesNotReadItsParent) {
+  ASSERT_NO_FATAL_FAILURE(OverwriteCloneDuringSuspension());
+  EXPECT_FALSE(WaitForRead(StartRead()));
+}
+
+TEST_F(CloneClockLagTest, ReadSharesNoParentRequestFromBeforeTheSuspension) {
+  // The first read reaches left_ before the suspension, and its reply arrives afterwards.
+  network_.SetLinkLatency("gateway-0", left_->GetName(), 10ms);
+  ASSERT_TRUE(WaitForRead(StartRead()));
+  StartRead();
+  simulation_.RunFor(15ms);
+  ASSERT_NO_FATAL_FAILURE(OverwriteCloneDuringSuspension());
+  EXPECT_FALSE(WaitForRead(StartRead()));
+  EXPECT_TRUE(HasReached("client.shared_parent_read"));
 }
 
 }  // namespace
