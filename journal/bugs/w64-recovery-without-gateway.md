@@ -14,11 +14,16 @@ last one of each disk, which the disk's record now keeps. A new gateway renews t
 **Rejected.** Accepting a gateway's watermarks after the recovery. The disk may have served by then, and the recovered state cannot check
 that the gateway owned it, so one gateway could stop the disks of others.
 
-**What remains.** A gateway registers for the first time while one server is down, and after the image of the other. It writes, and stops, and the metadata is lost with its hosts' memory.
-`WitnessLimitTest` runs that history (`KnownBugRecoveryAwaitsNoUnrecordedGateway`) beside one in which the server only reboots (`RecoveryAfterARebootNeedsNoOption`).
-No node that runs during the recovery has existed beside that gateway, so no record can differ between them. The only rule left is to refuse every recovery after a reboot,
-which would make `--accept-data-loss` routine, and with it disable the checks that do have evidence. If a metadata host has not rebooted, [it now stops the recovery](witness-5-recovery-ignores-refuting-hosts.md).
+**A gateway that no record names.** It registers for the first time while one server is down, and after the image of the other. It writes, and stops, and the metadata is lost with its hosts' memory.
+An independent tester (a model) rejected the argument that nothing can reveal this. Indeed the other gateways had run beside it, and were told nothing.
+The first registration of a gateway now begins a new term, which the leader sends to every device and gateway. Each gateway keeps its last term over a restart, and the recovery already refuses if no device has that.
+
+Sending the new gateway's name instead was rejected: it needs a new file on each gateway, and a rule for forgetting names.
+
+**What remains.** Every other gateway is also stopped, or its machine has crashed. `WitnessLimitTest` runs that history (`KnownBugRecoveryAwaitsNoUnrecordedGateway`) beside one in which the machines only reboot (`RecoveryAfterARebootNeedsNoOption`).
+No memory or device of a running node then dates from that gateway's time. Only the operator could tell, for example with a count of the gateways, and every recovery after a power loss would need that option.
 
 **Cost.** After the restart of a storage server, a recovery needs every known gateway, or `--accept-data-loss`. The record's field needs feature level 4.
+A new gateway costs one commit on each device, and one update to each gateway, unless the cluster has no disk.
 
-**Test.** `StoppedGatewayTest`.
+**Tests.** `StoppedGatewayTest`, `OtherGatewaysRevealAnUnrecordedGateway` and `NewGatewayIsNoSignOfOldImages`.

@@ -42,10 +42,14 @@ After any restart, commands wait for about one heartbeat.
 Of two storage servers, one is down while an operator trusts the moved member. The copy then writes, on the other server, a disk that was detached. That server and every other node that knows of it fail or reboot.
 The original proved its state with the first server, and served old data. No returning node has a trace, so this equals a restart without that server.
 
-For a group, that restart also lacks a member, and no promise covers it. It now waits, so a group with two storage servers needs both, or every member, after a member's restart (`OriginalOfATrustedCopyWaitsForAWitness`).
-**Cost:** `KnownBugKilledProcessesWaitForOneServerOfTwoRoles`; running guests continue. The first reproduction of W13 now needs `server trust` in its setup.
+The first fix let a group with two storage servers wait for both, or for every member. An independent tester (a model) showed that this breaks a [promised case](../../docs/promises.md#old-images) if one machine runs both roles.
+But in the promised case no machine has rebooted, and every gateway that ran beside the copy has its term, even without disks. So with two storage servers, a matched majority now also needs one
+gateway whose machine has not rebooted. An unproven leader registers no other, which would then pass for one. The rule is the same for a sole member, where the bug had been open (`OriginalOfATrustedCopyWaitsForAWitness`).
 
-For a sole member it [must need no operator](../../docs/promises.md#old-images), so the bug is **still open** there: `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeWithoutOneServerOfEachRole` end with the same running nodes.
+**Cost.** After a member's restart, commands wait if one of two storage servers is missing, a member of a group is too, and every listed gateway is down or has rebooted.
+
+**Still open** if one gateway was stopped while the copy ran, and is the only one to return without a reboot. `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeADetachedDiskWithoutAnIdleGateway`
+end with the same data on the running nodes, and the second is promised: the machine that stays away may run an idle gateway. Waiting for every gateway would break it.
 Refusing the trust would leave a lost server without a remedy. Erase the original directory of a member that has moved.
 
 ## The waits of a restarted sole member
@@ -60,7 +64,8 @@ Two are removed:
 Two cannot be removed safely:
 
 - One of two storage servers is missing, or has a hung drive, and the gateway's machine has rebooted. A rebooted member bypasses a dead server for a running guest, and it cannot tell itself from a copy.
-  After such a bypass by a copy, the original and the bypassed server have exactly the bytes of this case. Serving here would require stalling that guest instead, which is worse. The cases of W73 meet this wait.
+  After such a bypass by a copy, the original and the bypassed server have exactly the bytes of this case. Serving here would require stalling that guest instead, which is worse. It would not even suffice, since an operator then trusts the copy.
+  `OriginalWaitsForARebootedOwnerAfterABypassByACopy` has that history. The reproductions of W73 meet this wait, which no promise excludes, and pass after a `server trust` of the metadata server alone.
 - Only one of three or more storage servers is up, and the owner runs (`KnownBugRunningOwnerWaitsForASecondStorageServer`). A copy may have been proven by the other two, while that owner and server were cut off, and may have given
   the disk to another gateway. The original, the owner and the server are then in the same state as after a plain crash, and a bypass would serve old data. No promise covers two missing servers, so both wait.
 

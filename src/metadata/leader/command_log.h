@@ -60,6 +60,9 @@ class CommandLog {
   // Succeeds once the state reflects every command chosen before the call.
   Future<Status> ConfirmLeadership();
 
+  // Gives the later commands a new term ID, as a change of leader does.
+  void BeginTerm() { term_id_ = node_.loop.GetRandom(); }
+
   // From now on every command fails with `reason`.
   void Halt(const Status& reason) { halt_reason_ = reason; }
   const Status& GetHaltReason() const { return halt_reason_; }
@@ -90,7 +93,7 @@ class CommandLog {
   // The highest that is committed or proposed.
   FeatureLevel feature_level_;
   std::function<int64_t()> get_unix_time_ms_;
-  const uint64_t term_id_ = node_.loop.GetRandom();
+  uint64_t term_id_ = node_.loop.GetRandom();
   Status halt_reason_;
   StoreId last_witness_store_id_ = 0;
   std::unique_ptr<ArenaMessage<pb::Command>> batch_ = std::make_unique<ArenaMessage<pb::Command>>();

@@ -115,7 +115,7 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
   }
 
   // The disk is detached while metadata-0 moves. Its copy attaches it, and bypasses storage-0.
-  void AttachOnAnotherMachine(bool needs_trust) {
+  void AttachOnAnotherMachine(bool needs_trust, bool reboots_idle_gateway = true) {
     ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
     simulation_.RunFor(10s);
     const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
@@ -128,8 +128,54 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     GetStorage(0).Kill();
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
     ASSERT_OK(WriteDisk());
-    for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.PowerOff();
+    GetGateway(0).PowerOff();
+    if (reboots_idle_gateway) GetGateway(1).PowerOff();
     ReturnToFirstMachine(first_machine);
+  }
+
+  // The original of a trusted copy starts beside a gateway that was stopped while the copy ran.
+  // Returns whether it answers commands.
+  bool IsAnsweredBesideAnUninformedGateway() {
+    GetGateway(1).SetProvesExits(true);
+    GetGateway(1).Kill();
+    AttachOnAnotherMachine(/*needs_trust=*/true, /*reboots_idle_gateway=*/false);
+    return ListDisks().ok();
+  }
+
+  void ExpectOriginalOfATrustedCopyToWait() {
+    ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
+    EXPECT_FALSE(ListDisks().ok());
+    EXPECT_THAT(DescribeProblems(), HasSubstr("a gateway whose machine has not rebooted"));
+    GetStorage(1).Start();
+    simulation_.RunFor(5s);
+    EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+  }
+
+  void ExpectKilledProcessesToServe() {
+    GetGateway(0).SetProvesExits(true);
+    RestartWithoutOneServerOfEachRole();
+    ASSERT_OK(ListDisks());
+    ASSERT_OK(ReadDisk());
+  }
+
+  void ExpectNoWaitForALibraryClient() {
+    ASSERT_NE(AttachToLibraryClient(), nullptr);
+    command_.Crash(CrashKind::kKill);
+    ExpectKilledProcessesToServe();
+  }
+
+  void ExpectStatusToNameAMissingOwner() {
+    GetGateway(0).SetProvesExits(true);
+    GetGateway(0).Kill();
+    StopMetadata();
+    GetStorage(1).Kill();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (node.GetName() != "metadata-1") node.Start();
+    }
+    simulation_.RunFor(10s);
+    EXPECT_THAT(DescribeProblems(), HasSubstr("storage-1, or for gateway gateway-0, unless"));
+    GetGateway(0).Start();
+    ASSERT_OK(ListDisks());
   }
 
   Status ListDisks() { return cluster_.CallAdmin("list_disks", "", 5s).status(); }
@@ -312,43 +358,22 @@ TEST_P(StateProofTest, CommandNeedsASecondStorageServerOrEveryVoter) {
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000", 5s));
 }
 
-// Beside two storage servers, only a sole member can do without one of them after a restart.
-class MatchedProofTest : public StateProofTest {
- protected:
-  MatchedProofTest() : StateProofTest(/*metadata_count=*/GetParam() == 2 ? 1 : 3) {}
-};
+TEST_P(StateProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
+  ExpectKilledProcessesToServe();
+}
 
-INSTANTIATE_TEST_SUITE_P(ServerCounts, MatchedProofTest, ::testing::Values(2, 4));
-
-TEST_P(MatchedProofTest, KilledProcessesServeWithoutOneServerOfEachRole) {
+TEST_P(StateProofTest, KilledProcessesServeADetachedDiskWithoutAnIdleGateway) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   GetGateway(0).SetProvesExits(true);
+  GetGateway(1).PowerOff();
   RestartWithoutOneServerOfEachRole();
-  ASSERT_OK(ListDisks());
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'", 5s));
   ASSERT_OK(ReadDisk());
 }
 
-TEST_P(MatchedProofTest, KilledLibraryClientIsNotAwaited) {
-  ASSERT_NE(AttachToLibraryClient(), nullptr);
-  GetGateway(0).SetProvesExits(true);
-  command_.Crash(CrashKind::kKill);
-  RestartWithoutOneServerOfEachRole();
-  ASSERT_OK(ListDisks());
-  ASSERT_OK(ReadDisk());
-}
+TEST_P(StateProofTest, KilledLibraryClientIsNotAwaited) { ExpectNoWaitForALibraryClient(); }
 
-TEST_P(MatchedProofTest, StatusNamesAMissingOwner) {
-  GetGateway(0).SetProvesExits(true);
-  GetGateway(0).Kill();
-  StopMetadata();
-  GetStorage(1).Kill();
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
-    if (node.GetName() != "metadata-1") node.Start();
-  }
-  simulation_.RunFor(10s);
-  EXPECT_THAT(DescribeProblems(), HasSubstr("storage-1, or for gateway gateway-0, unless"));
-  GetGateway(0).Start();
-  ASSERT_OK(ListDisks());
-}
+TEST_P(StateProofTest, StatusNamesAMissingOwner) { ExpectStatusToNameAMissingOwner(); }
 
 class TwoServerProofTest : public StateProofTest {};
 
@@ -360,20 +385,13 @@ TEST_P(TwoServerProofTest, StoresRevealAProofOnAnotherMachine) {
 }
 
 TEST_P(TwoServerProofTest, OriginalOfATrustedCopyWaitsForAWitness) {
-  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
-  EXPECT_FALSE(ListDisks().ok());
-  GetStorage(1).Start();
-  simulation_.RunFor(5s);
-  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+  ExpectOriginalOfATrustedCopyToWait();
 }
 
-TEST_P(TwoServerProofTest, KnownBugKilledProcessesWaitForOneServerOfTwoRoles) {
-  GetGateway(0).SetProvesExits(true);
-  RestartWithoutOneServerOfEachRole();
-  const bool is_answered = ListDisks().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
-  GetMetadata(1).Start();
-  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+// The nodes have the same data as in KilledProcessesServeADetachedDiskWithoutAnIdleGateway.
+TEST_P(TwoServerProofTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
+  const bool is_answered = IsAnsweredBesideAnUninformedGateway();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
 }
 
 TEST_P(TwoServerProofTest, KnownBugHungDriveDelaysTheProof) {
@@ -433,10 +451,30 @@ class SoleMemberOfTwoServersTest : public SoleMemberProofTest {};
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, SoleMemberOfTwoServersTest, ::testing::Values(2));
 
+TEST_P(SoleMemberOfTwoServersTest, KilledProcessesServeWithoutOneServer) {
+  ExpectKilledProcessesToServe();
+}
+
+TEST_P(SoleMemberOfTwoServersTest, KilledLibraryClientIsNotAwaited) {
+  ExpectNoWaitForALibraryClient();
+}
+
+TEST_P(SoleMemberOfTwoServersTest, StatusNamesAMissingOwner) { ExpectStatusToNameAMissingOwner(); }
+
+TEST_P(SoleMemberOfTwoServersTest, OriginalOfATrustedCopyWaitsForAWitness) {
+  ExpectOriginalOfATrustedCopyToWait();
+}
+
 TEST_P(SoleMemberOfTwoServersTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
-  ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
-  const bool is_answered = ListDisks().ok();
+  const bool is_answered = IsAnsweredBesideAnUninformedGateway();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+// The original, storage-0 and the gateway have the same data after a plain crash, which so waits.
+TEST_P(SoleMemberOfTwoServersTest, OriginalWaitsForARebootedOwnerAfterABypassByACopy) {
+  ASSERT_NO_FATAL_FAILURE(ReturnFromAnotherMachine(/*reboots_gateway=*/true));
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(GetGateway(0).ListDisks(), ::testing::IsEmpty());
 }
 
 TEST_P(SoleMemberOfTwoServersTest, RestartedGatewayRegistersBeforeAnyStorageServer) {

@@ -1,6 +1,7 @@
 // Pairs of histories that no running node can tell apart. One of each pair must serve without an
 // operator, so the other, an expected failure, serves old data until its witness returns.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <array>
@@ -50,7 +51,7 @@ class WitnessLimitTest : public RecoveryScenario {
 
   // Returns whether gateway-0 reads the first write after a recovery beside a stopped gateway that
   // has registered only while storage-1 was down, and after the image of storage-0.
-  bool ReadsFirstWriteAfterRecovery(bool restores_image) {
+  bool ReadsFirstWriteAfterRecovery(bool restores_image, bool reboots_gateways = true) {
     const std::vector<uint8_t> first_block = ReadFirstBlock(0);
     const std::string first_attachment = "name: 'disk' gateway: 'gateway-0'";
     EXPECT_TRUE(cluster_.CallAdmin("detach_disk", first_attachment).ok());
@@ -60,6 +61,10 @@ class WitnessLimitTest : public RecoveryScenario {
     if (restores_image) WriteThroughNewGateway();
     DestroyMetadata();
     for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+    for (GatewayNode& node : cluster_.GetGatewayNodes()) {
+      reboots_gateways ? node.PowerOff() : node.Kill();
+      node.Start();
+    }
     GetStorage(0).PowerOff();
     if (restores_image) GetStorage(0).RestoreImage(image);
     for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
@@ -70,8 +75,7 @@ class WitnessLimitTest : public RecoveryScenario {
     return !first_block.empty() && ReadFirstBlock(0) == first_block;
   }
 
-  void WriteThroughNewGateway() {
-    SimulatedProcess process(simulation_, "new-gateway");
+  Client& StartNewGateway(SimulatedProcess& process) {
     const auto& client = process.Emplace<std::unique_ptr<Client>>(
         Client::Start(process, process.GetNetwork(),
                       {.cluster = cluster_.GetConfig().cluster,
@@ -79,11 +83,17 @@ class WitnessLimitTest : public RecoveryScenario {
                        .instance_id = 1,
                        .uri_template = "nbd://new-gateway/{}"}));
     simulation_.RunFor(1s);
+    return *client;
+  }
+
+  void WriteThroughNewGateway() {
+    SimulatedProcess process(simulation_, "new-gateway");
+    Client& client = StartNewGateway(process);
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'new-gateway'"));
     const std::vector<uint8_t> data(kBlockSize, 1);
     bool is_written = false;
-    client->FindDisk("disk")->Write(0, data,
-                                    [&](const Status& status) { is_written = status.ok(); });
+    client.FindDisk("disk")->Write(0, data,
+                                   [&](const Status& status) { is_written = status.ok(); });
     EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
     process.Crash(CrashKind::kKill);
   }
@@ -100,6 +110,23 @@ TEST_F(WitnessLimitTest, KnownBugTwoImagesServeWhileTheOwnerIsDown) {
 
 TEST_F(WitnessLimitTest, RecoveryAfterARebootNeedsNoOption) {
   EXPECT_TRUE(ReadsFirstWriteAfterRecovery(/*restores_image=*/false));
+}
+
+TEST_F(WitnessLimitTest, OtherGatewaysRevealAnUnrecordedGateway) {
+  ASSERT_FALSE(ReadsFirstWriteAfterRecovery(/*restores_image=*/true, /*reboots_gateways=*/false));
+  EXPECT_THAT(GetMessage(RunMetadataRecovery(cluster_, GetMetadata(0), {})),
+              ::testing::HasSubstr("may be old images"));
+}
+
+TEST_F(WitnessLimitTest, NewGatewayIsNoSignOfOldImages) {
+  EXPECT_TRUE(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").ok());
+  GetStorage(1).Kill();
+  SimulatedProcess process(simulation_, "new-gateway");
+  StartNewGateway(process);
+  DestroyMetadata();
+  RestartServersAndGateways();
+  EXPECT_EQ(RunMetadataRecovery(cluster_, GetMetadata(0), {}), absl::OkStatus());
+  process.Crash(CrashKind::kKill);
 }
 
 TEST_F(WitnessLimitTest, KnownBugRecoveryAwaitsNoUnrecordedGateway) {

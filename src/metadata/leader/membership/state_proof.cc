@@ -187,11 +187,18 @@ bool StateProof::MayHaveForgottenChange(const pb::StoreRecord& store) const {
 }
 
 // With two storage servers, a copy that an operator has trusted may have informed only the missing
-// one. A sole member accepts that, because docs/promises.md lets it restart without one server.
-bool StateProof::HasSufficientMatch() const {
-  return log_.IsProvenUnlessMoved() &&
-         (log_.GetVoterCount() == 1 ||
-          CountWitnessServers(context_.state) >= kMinRedundantWitnessCount);
+// one, and the gateways that ran beside it.
+bool StateProof::NeedsGatewayWitness() const {
+  const GlobalState& state = context_.state;
+  if (CountWitnessServers(state) >= kMinRedundantWitnessCount) return false;
+  bool has_gateway = false;
+  for (const auto& [name, gateway] : state.gateways) {
+    if (IsLibraryClient(state, name)) continue;
+    if (IsWitness(gateways_.FindSession(name, /*disk=*/0)) || gateways_.HasInheritedHistory(name))
+      return false;
+    has_gateway = true;
+  }
+  return has_gateway;
 }
 
 std::set<std::string> StateProof::ListMissingServers() const {
@@ -248,7 +255,10 @@ bool StateProof::HasEnoughWitnesses() const {
     return log_.IsProvenUnlessMoved() || log_.ListMembers().front().follows_clean_stop;
   // A member's copy on another host was unproven, so it could change only the disks of running
   // owners, unless two storage servers have recorded its proof.
-  if (HasSufficientMatch() && ListMissingOwners(/*is_matched=*/true).empty()) return true;
+  if (log_.IsProvenUnlessMoved() && ListMissingOwners(/*is_matched=*/true).empty() &&
+      !NeedsGatewayWitness()) {
+    return true;
+  }
   // Each command is then on a server that has kept running. Writes may be on the missing one alone.
   return HasRedundantRunningServers() && ListMissingOwners(/*is_matched=*/false).empty();
 }
@@ -346,12 +356,14 @@ Problem StateProof::DescribeWait() const {
     alternatives.emplace_back("an operator, since a device has returned with older data");
   }
   if (ListMissingServers().size() == 1 && !HasStoresAsBootWitnesses(context_.state, log_)) {
-    const bool is_matched = HasSufficientMatch();
+    const bool is_matched = log_.IsProvenUnlessMoved();
     const std::set<std::string> owners = ListMissingOwners(is_matched);
     if (!owners.empty() && !owners.contains("") && (is_matched || HasRedundantRunningServers())) {
       alternatives.push_back(
           fmt::format("gateway {}, unless its {}", JoinNames(owners),
                       is_matched ? "machine has rebooted" : "process has exited"));
+    } else if (owners.empty() && is_matched && NeedsGatewayWitness()) {
+      alternatives.emplace_back("a gateway whose machine has not rebooted");
     }
   }
   return {.kind = ProblemKind::kMetadataUnproven,

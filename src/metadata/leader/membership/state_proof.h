@@ -58,8 +58,9 @@ class StateProof {
   // Returns whether `store` was rolled back while the state was unproven, and may so have lost the
   // only record of a change.
   bool MayHaveForgottenChange(const pb::StoreRecord& store) const;
-  // Returns whether the members' hosts let the owners replace one storage server in a proof.
-  bool HasSufficientMatch() const;
+  // Returns whether a matched majority can do without one storage server only once any gateway is a
+  // witness, and none is.
+  bool NeedsGatewayWitness() const;
   // The servers with a store that is no witness.
   std::set<std::string> ListMissingServers() const;
   // The running nodes that know of changes which the state lacks.

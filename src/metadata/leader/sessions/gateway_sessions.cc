@@ -83,8 +83,12 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
     is_latest = answer.ok() && get_instance() == old_instance;
   }
   // A new process would become an owner, and is no witness of what its predecessors have written.
+  // With two storage servers, StateProof also takes a gateway without disks for a witness.
   const paxos::ReplicatedLog& log = context_.log.GetLog();
-  if (!log.IsProven() && !context_.state.GetGatewayDisks(request.name()).empty()) {
+  const bool is_library_client = request.uri_template().empty();
+  const bool has_disks = !context_.state.GetGatewayDisks(request.name()).empty();
+  const bool has_few_servers = CountWitnessServers(context_.state) < kMinRedundantWitnessCount;
+  if (!log.IsProven() && (has_disks || (has_few_servers && !is_library_client))) {
     // Its machine has not rebooted, so `last_update` is the newest that those processes have had.
     const bool has_history = is_latest && request.last_update().term_id() != 0 &&
                              request.installation_id() == context_.state.installation_id &&
@@ -92,9 +96,9 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
     if (has_history) inherited_history_rounds_[request.name()] = log.GetProofRound();
     // A copy of this sole member can have given its disks to another gateway only after a proof.
     // Every storage server has then recorded that, so none would serve them under this leader.
-    const bool can_stores_refute = log.IsProvenUnlessMoved() && log.GetVoterCount() == 1 &&
-                                   CountWitnessServers(context_.state) < kMinRedundantWitnessCount;
-    if (!has_history || !can_stores_refute)
+    const bool can_stores_refute =
+        log.IsProvenUnlessMoved() && log.GetVoterCount() == 1 && has_few_servers;
+    if (!has_history || (has_disks && !can_stores_refute))
       co_return absl::UnavailableError("the global state is unproven; check `petal status`");
   }
   // An instance whose command is not yet applied may also have started after this one exited.
@@ -106,7 +110,12 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
   }
   pb::Command command;
   *command.mutable_register_gateway() = request;
+  // A metadata recovery from devices that predate this gateway would not await it. Every other
+  // gateway therefore learns of a new term, which those devices lack.
+  const bool begins_term = old_instance == 0 && !is_library_client && !context_.state.disks.empty();
+  if (begins_term) context_.log.BeginTerm();
   const Status status = co_await context_.log.Commit(std::move(command));
+  if (begins_term) UpdateAllSessions();
   const auto committing = committing_instances_.find(request.name());
   if (committing != committing_instances_.end() && committing->second == request.instance()) {
     committing_instances_.erase(committing);
