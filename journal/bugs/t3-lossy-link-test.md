@@ -13,3 +13,7 @@ hide packet loss at the server. It would also miss the case at hand, in which th
 
 **Fix.** The test scales both timers by the same factor. Its fault, workload and assertions are unchanged.
 `LossyLinkToTheLeaderBypassesNoServer` keeps the default timers under test, in the simulator, which has no scheduling noise.
+
+**Recurrence.** It failed once more under ASan, at a load average of 200 on 32 cores, with the same event: the server "answers much later than other servers".
+The gateway's requests to that server pass through the test's proxy, so a pause of either process beyond the scaled 106 ms is again a second fault. The logs do not
+show which one paused. The test is unchanged; it needs a machine that runs only `make test`.
