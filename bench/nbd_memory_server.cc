@@ -25,7 +25,7 @@ Status Serve(const std::string& address, int disk_count, uint64_t disk_size) {
   PETAL_ASSIGN_OR_RETURN(const std::unique_ptr<UringLoop> loop, UringLoop::Create());
   PETAL_RETURN_IF_ERROR(loop->HandleSignals({SIGINT, SIGTERM}, [&](int) { loop->Stop(); }));
   UringNetwork network(*loop);
-  NbdServer server(*loop);
+  NbdServer server(*loop, {.allows_multi_conn = true});
   MemoryDiskDirectory directory;
   for (int index = 0; index < disk_count; ++index) {
     directory.AddDisk(*loop, fmt::format("disk-{}", index), disk_size);

@@ -1,12 +1,19 @@
-# late-1 and late-2: a reader starves a slow write of a client that may be a proxy (open)
+# late-1 and late-2: a reader starved a slow write of a client that may be a proxy
 
-**Found by** an independent tester (a model) of the gateway's fixes. The fix of [W63](w63-proxy-delivers-abandoned-write.md) has caused both; 0.6.0 has neither.
+**Found by** an independent tester (a model) of the gateway's fixes. The fix of [W63](w63-proxy-delivers-abandoned-write.md) had caused both; 0.6.0 has neither.
 
 **Symptom.** QEMU writes over TCP. Beside a reader on the other gateway of a `--shared` disk, 2 MiB writes under `disk limit --bandwidth 5M` did not end in 25 s.
 Beside a reader of the same bytes on one gateway, neither did a 32 MiB write at 400 Mbit/s. Each ended when the reader stopped. No data was wrong.
+Block status queries had the effect of reads. Dirty bitmaps had none, because only snapshots offer them.
 
-**Cause.** A new connection keeps the disk for 250 ms, and its repeated write precedes reads for 500 ms. A write that is still arriving, or waits for the disk's limit, misses that time, and is refused again.
+**Cause.** A new connection kept the disk for 250 ms, and its repeated write preceded reads for 500 ms. A write that was still arriving, or waited for the disk's limit, missed that time, and was refused again.
+The refusal of a second write also discarded the reply to the first, so a client could repeat both without end.
 
-**Tried.** Nothing yet. Both holds could last, with a bound, until the first write that began during them is admitted. `nbd_multi_conn = true` avoids the wait where no proxy is used.
+**Fix.** `WriteHold` extends both holds for the writes that begin during them, until each has arrived and, for the other gateway, passed the disk's limits. It ends once less than 64 KiB arrives in 1 s.
+A refusal waits for up to 1 s for the replies to those writes. The holds only delay requests; the rules that refuse a write are unchanged.
 
-**Test.** The expected failure `test_slow_repetition_of_a_write_passes_a_reader`.
+Nothing holds for a write whose header arrives later, as over a path with a round trip above 250 ms: that connection cannot be told from an idle one.
+
+**Cost.** The reader waits for as long as the write takes to arrive or to pass the limit. A client that falls silent within its payload delays it for 1 s, or 1.3 s on the other gateway.
+
+**Tests.** `test_writer_beside_reader.py`. Its `test_slow_repetition_of_a_write_passes_a_reader` replaces an expected failure that awaited the read's reply before it sent the write's last byte, which W63's rule must refuse.

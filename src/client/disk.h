@@ -65,9 +65,13 @@ class Disk {
   virtual bool IsReadOnly() const = 0;
   // Requests are waiting for the disk's IOPS or bandwidth limit.
   virtual bool IsThrottled() const { return false; }
+  virtual bool IsRequestThrottled(DiskRequestId /*id*/) const { return false; }
   // Returns true if no other gateway can serve the disk without a further change of owner.
   // Otherwise this gateway acquires the disk, for as long as the call is repeated every few ms.
   virtual bool RequestExclusiveAccess() { return true; }
+  // Keeps the access that a negotiation has obtained at `negotiation_end`, for as long as the call
+  // is repeated every 100 ms. Has no effect once that access has expired.
+  virtual void ExtendExclusiveAccess(Time /*negotiation_end*/) {}
   // Returns what an unanswered request at `offset` waits for, for a diagnostic message.
   virtual std::string DescribeWait(uint64_t /*offset*/) const { return "waits for the server"; }
 

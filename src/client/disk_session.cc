@@ -192,7 +192,17 @@ bool DiskSession::RequestExclusiveAccess() {
   return is_ready;
 }
 
+void DiskSession::ExtendExclusiveAccess(Time negotiation_end) {
+  // A later connection has got no hold, and a series of them must not starve the other gateway.
+  if (IsHeldForNegotiation() && negotiation_end < negotiation_hold_end_) RestartHoldTimer();
+}
+
 void DiskSession::HoldForNegotiation() {
+  negotiation_hold_end_ = context_.GetLoop().GetTime() + kNegotiationHoldTime;
+  RestartHoldTimer();
+}
+
+void DiskSession::RestartHoldTimer() {
   hold_timer_.Start(kNegotiationHoldTime, [this] {
     UpdateReleasePostponement();
     UpdateOwnership();
@@ -420,7 +430,7 @@ Task<> DiskSession::AskLeaderAboutServer(const ServerLink& link) {
   const pb::Request request = MakeProbe(link.GetAddress());
   const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
   if (!result.ok()) co_return;
-  if (!result->is_reachable()) down_times_[&link] = context_.GetLoop().GetTime();
+  down_times_[&link] = result->is_reachable() ? Time() : context_.GetLoop().GetTime();
   usable_server_count_ = result->usable_server_count();
 }
 
@@ -433,6 +443,11 @@ bool DiskSession::CanBypassSilentMembers() const {
   return answering_servers.size() >= 2 || usable_server_count_ <= 1;
 }
 
+bool DiskSession::IsReportedDown(const ServerLink& link) const {
+  const auto entry = down_times_.find(&link);
+  return entry != down_times_.end() && entry->second > link.GetAnswerTime();
+}
+
 void DiskSession::CheckStoragePaths() {
   const Time now = context_.GetLoop().GetTime();
   if (!view_.release_requested() && !is_cut_from_storage_) {
@@ -441,38 +456,48 @@ void DiskSession::CheckStoragePaths() {
   }
   storage_silence_start_ = std::min(storage_silence_start_, now);
   std::map<const ServerLink*, Time> answer_times;
+  std::map<std::string, Time> server_times;
+  const bool is_silent = storage_silence_start_ < now - kStallTime / 2;
   // Every segment had a current replica that answered at this time or later.
   Time readable_time = now;
   for (Segment& segment : segments_) {
+    // No gateway can use a segment whose current replicas are down, so it is no reason to leave the
+    // disk to another one.
+    const bool is_down = generation_ == 0 && !segment.GetMembers().empty() &&
+                         std::ranges::all_of(segment.GetMembers(), [this](const Member& member) {
+                           return !member.entry.IsCurrent() || IsReportedDown(*member.link);
+                         });
     Time segment_time = Time::min();
     for (const Member& member : segment.GetMembers()) {
       const auto [entry, is_new] = answer_times.try_emplace(member.link);
       if (is_new) {
         entry->second = member.link->CheckTransferProgress() ? now : member.link->GetAnswerTime();
         member.link->SendPing();
-        if ((generation_ != 0 || is_cut_from_storage_) && entry->second < now - kStallTime / 2) {
+        if ((generation_ != 0 || is_silent || IsReportedDown(*member.link)) &&
+            entry->second < now - kStallTime / 2) {
           // A release would not help the other gateway, and can fail this one's writes.
           if (generation_ != 0) entry->second = std::max(entry->second, down_times_[member.link]);
           // Without requests, nothing else finds a relay or replaces a connection in TCP backoff.
-          if (generation_ == 0) member.link->StartPathSearch();
+          if (generation_ == 0 && is_cut_from_storage_) member.link->StartPathSearch();
           probe_tasks_.Spawn(AskLeaderAboutServer(*member.link));
         }
       }
+      if (is_down) continue;
       if (member.entry.IsCurrent()) segment_time = std::max(segment_time, entry->second);
+      const std::string& key =
+          generation_ != 0 ? member.link->GetAddress() : member.link->GetServerName();
+      Time& server_time = server_times.try_emplace(key, entry->second).first->second;
+      server_time = std::max(server_time, entry->second);
     }
+    if (is_down) continue;
     // The other gateway may reach a second server.
     if (segment.IsHoldingWrites()) segment_time = Time::min();
     readable_time = std::min(readable_time, segment_time);
   }
-  std::map<std::string, Time> server_times;
-  for (const auto& [link, time] : answer_times) {
-    const std::string& key = generation_ != 0 ? link->GetAddress() : link->GetServerName();
-    Time& server_time = server_times.try_emplace(key, time).first->second;
-    server_time = std::max(server_time, time);
-  }
   std::multiset<Time, std::greater<>> newest_first;
   for (const auto& [key, time] : server_times) newest_first.insert(time);
-  if (newest_first.empty()) return;
+  if (answer_times.empty()) return;
+  if (newest_first.empty()) newest_first.insert(now);
   // An owner needs every member. For a new owner that reaches two, the leader bypasses the others.
   const ptrdiff_t needed_count = generation_ != 0
                                      ? std::ssize(newest_first)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 
@@ -38,8 +39,12 @@ class DiskSession {
     if (limiter_.TryAdmit(request)) SubmitAdmitted(request);
   }
   bool IsThrottled() const { return !limiter_.IsEmpty(); }
-  // See Disk::RequestExclusiveAccess.
+  bool IsRequestThrottled(DiskRequestId id) const {
+    return std::ranges::count(limiter_.GetQueue(), id, &Request::id) != 0;
+  }
+  // See the methods of Disk.
   bool RequestExclusiveAccess();
+  void ExtendExclusiveAccess(Time negotiation_end);
   // See Disk::DescribeWait.
   std::string DescribeWait(uint64_t offset) const;
   // Reports a stalled request and recent errors.
@@ -90,6 +95,7 @@ class DiskSession {
   }
   // Postpones a release, so that a negotiation can end and its client's first write can arrive.
   void HoldForNegotiation();
+  void RestartHoldTimer();
   // Admits requests during that hold, and while one is stuck and the gateway that asked for the
   // disk has been detached.
   void UpdateReleasePostponement();
@@ -105,6 +111,9 @@ class DiskSession {
   // Returns whether the leader would bypass the members that do not answer this gateway.
   bool CanBypassSilentMembers() const;
   Task<> AskLeaderAboutServer(const ServerLink& link);
+  // Returns whether the leader's last answer was that the server is down, and it has been silent
+  // since.
+  bool IsReportedDown(const ServerLink& link) const;
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
   Task<> SendOwnerRequests();
@@ -144,7 +153,8 @@ class DiskSession {
   Time storage_silence_start_ = Time::max();
   // The servers that it needs do not answer, so it leaves the disk to the other gateways.
   bool is_cut_from_storage_ = false;
-  // When the leader last said that a server which does not answer those pings is down.
+  // When the leader last said that a server which does not answer those pings is down; Time() if it
+  // has denied that since.
   std::map<const ServerLink*, Time> down_times_;
   // See pb::Response::usable_server_count; 0 if it is unknown.
   uint32_t usable_server_count_ = 0;
@@ -161,6 +171,8 @@ class DiskSession {
   Time acquisition_time_;
   // The last generation in which RequestExclusiveAccess has returned true.
   Generation negotiated_generation_ = 0;
+  // When the last HoldForNegotiation expires, without extensions.
+  Time negotiation_hold_end_;
   Timer hold_timer_{context_.GetLoop()};
   Timer chain_timer_;
   Timer action_timer_;

@@ -25,6 +25,12 @@ class ExportedDisk final : public Disk {
   uint64_t GetSize() const override { return size_; }
   bool IsReadOnly() const override { return snapshot_layer_ != 0; }
   bool IsThrottled() const override { return session_ != nullptr && session_->IsThrottled(); }
+  bool IsRequestThrottled(DiskRequestId id) const override {
+    return session_ != nullptr && session_->IsRequestThrottled(id);
+  }
+  void ExtendExclusiveAccess(Time negotiation_end) override {
+    if (session_ != nullptr) session_->ExtendExclusiveAccess(negotiation_end);
+  }
   bool RequestExclusiveAccess() override {
     return session_ == nullptr || IsReadOnly() || session_->RequestExclusiveAccess();
   }

@@ -19,16 +19,16 @@ constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kQueryTimeout = 1s;
 // A connection that opens this soon after a write was refused may repeat that write.
 constexpr Duration kReconnectTimeout = 5s;
-// For how long such a connection delays the reads and queries that overlap the write.
-constexpr Duration kRepetitionTimeout = 500ms;
 
 }  // namespace
 
 ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies,
-                                 bool is_direct, Callback on_retry, Callback on_superseded)
+                                 const WriteHold& write_hold, bool is_direct, Callback on_retry,
+                                 Callback on_superseded)
     : loop_(loop),
       group_(&group),
       replies_(replies),
+      write_hold_(write_hold),
       is_direct_(is_direct),
       start_time_(loop.GetTime()),
       on_retry_(std::move(on_retry)),
@@ -53,13 +53,16 @@ void ConnectionFence::BeginRequest(uint64_t offset, uint64_t length) {
   retry_delay_ = kMinRetryDelay;
 }
 
-ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const void* operation) {
+ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const void* operation,
+                                                      bool has_unsent_replies) {
   request_.operation = operation;
   const bool is_write = kind == RequestKind::kWrite;
   if (is_write && role_ == Role::kSuperseded) return Result::kClosed;
   const std::optional<Time> query_time = is_write ? FindForeignQueryTime(request_) : std::nullopt;
   if ((is_write && foreign_ranges_.Overlaps(request_.begin, request_.end - request_.begin)) ||
       (query_time && loop_.GetEventTime() > *query_time + kQueryTimeout)) {
+    // Without its reply, the client would repeat the earlier write too, and never advance.
+    if (has_unsent_replies && write_hold_.HasRecentProgress()) return ScheduleRetry();
     group_->refused_write_ = request_;
     group_->refusal_time_ = loop_.GetEventTime();
     spdlog::warn(
@@ -81,6 +84,10 @@ ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const vo
       return Result::kAdmitted;
     }
   }
+  return ScheduleRetry();
+}
+
+ConnectionFence::Result ConnectionFence::ScheduleRetry() {
   retry_timer_.StartIfIdle(retry_delay_, [this] { on_retry_(); });
   retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
   return Result::kPending;
@@ -111,13 +118,20 @@ std::optional<Time> ConnectionFence::FindForeignQueryTime(const Access& access) 
 // Otherwise a client that reads the same bytes in a loop would have every repetition refused.
 bool ConnectionFence::IsBehindRepeatedWrite() const {
   const Time now = loop_.GetEventTime();
-  if (!group_->refused_write_.Overlaps(request_) ||
-      now >= request_.arrival_time + kRepetitionTimeout)
-    return false;
+  // A series of connections must not starve this request.
+  const Time deadline = request_.arrival_time + WriteHold::kRepetitionTimeout;
+  const bool overlaps_refused_write = group_->refused_write_.Overlaps(request_);
   return std::ranges::any_of(group_->members_, [&](const ConnectionFence* other) {
-    return other != this && !other->is_direct_ && other->start_time_ >= group_->refusal_time_ &&
-           other->start_time_ < group_->refusal_time_ + kReconnectTimeout &&
-           now < other->start_time_ + kRepetitionTimeout;
+    if (other == this || other->is_direct_ || other->start_time_ < group_->refusal_time_ ||
+        other->start_time_ >= group_->refusal_time_ + kReconnectTimeout)
+      return false;
+    const Access& write = other->request_;
+    if (other->write_hold_.IsReceiving() && write.arrival_time < deadline &&
+        (overlaps_refused_write || write.Overlaps(request_)) &&
+        !other->foreign_ranges_.Overlaps(write.begin, write.end - write.begin))
+      return true;
+    return overlaps_refused_write &&
+           now < std::min(deadline, other->start_time_ + WriteHold::kRepetitionTimeout);
   });
 }
 

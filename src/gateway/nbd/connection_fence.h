@@ -6,6 +6,7 @@
 
 #include "gateway/nbd/accessed_ranges.h"
 #include "gateway/nbd/reply_stream.h"
+#include "gateway/nbd/write_hold.h"
 
 namespace petal {
 
@@ -55,8 +56,8 @@ class ConnectionFence final : public Requester {
   };
 
   // `on_retry` must call AdmitRequest again, and `on_superseded` must close the connection.
-  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool is_direct,
-                  Callback on_retry, Callback on_superseded);
+  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, const WriteHold& write_hold,
+                  bool is_direct, Callback on_retry, Callback on_superseded);
   ~ConnectionFence() { Close(); }
 
   // Leaves the group.
@@ -65,7 +66,8 @@ class ConnectionFence final : public Requester {
   // Call it when a request's header arrives.
   void BeginRequest(uint64_t offset, uint64_t length);
   // Call it directly before that request's first operation is submitted, until it is not kPending.
-  Result AdmitRequest(RequestKind kind, const void* operation);
+  // `has_unsent_replies` refers to the connection's earlier requests.
+  Result AdmitRequest(RequestKind kind, const void* operation, bool has_unsent_replies);
   // Call it when the `operation` of a query ends. Its reply describes `described_length` bytes.
   void FinishQuery(const void* operation, uint64_t described_length);
 
@@ -93,6 +95,7 @@ class ConnectionFence final : public Requester {
   enum class Role { kReader, kWriter, kSuperseded };
 
   void BecomeOnlyWriter();
+  Result ScheduleRetry();
   bool IsBehindConfirmation() const;
   bool IsBehindRepeatedWrite() const;
   // Returns when the oldest of `foreign_queries_` that overlaps `access` was admitted.
@@ -104,6 +107,7 @@ class ConnectionFence final : public Requester {
   EventLoop& loop_;
   Group* group_;  // Null once closed.
   ReplyStream& replies_;
+  const WriteHold& write_hold_;
   const bool is_direct_;
   // When the negotiation ended. The client has sent no request before.
   Time start_time_;

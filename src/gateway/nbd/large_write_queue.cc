@@ -5,15 +5,9 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "gateway/nbd/nbd_limits.h"
 
 namespace petal {
-namespace {
-
-// A payload has stopped if less than kMinPayloadProgress arrives within kPayloadTimeout.
-constexpr size_t kMinPayloadProgress = 64 * kKiB;
-constexpr Duration kPayloadTimeout = 1s;
-
-}  // namespace
 
 LargeWriteQueue::Ticket::Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size_t length,
                                 Callback on_admitted, Callback on_expired)

@@ -6,6 +6,10 @@
 
 namespace petal {
 
+// A payload has stopped if less than kMinPayloadProgress arrives within kPayloadTimeout.
+inline constexpr size_t kMinPayloadProgress = 64 * kKiB;
+inline constexpr Duration kPayloadTimeout = 1s;
+
 // What NBD clients may use of a gateway. docs/nbd.md explains the resulting bounds.
 struct NbdLimits {
   // Connections that have chosen a disk count only against that disk, so every disk can be served.
@@ -14,7 +18,7 @@ struct NbdLimits {
   // A disk with this many closed connections whose requests still wait accepts no new one.
   size_t max_closed_connections_per_disk = 128;
   // Whether every client counts as direct; see ConnectionFence.
-  bool allows_multi_conn = true;
+  bool allows_multi_conn = false;
   // For how long the negotiation of a client that is not direct waits for the disk's ownership.
   Duration ownership_timeout = 15s;
 

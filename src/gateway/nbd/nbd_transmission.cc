@@ -17,6 +17,12 @@ namespace {
 // Requests that need no operation, such as flushes, are limited by nothing else.
 constexpr size_t kMaxStepsPerCall = 1024;
 
+ConnectionFence::RequestKind GetRequestKind(Command command) {
+  if (command == Command::kRead) return ConnectionFence::RequestKind::kRead;
+  if (command == Command::kBlockStatus) return ConnectionFence::RequestKind::kQuery;
+  return ConnectionFence::RequestKind::kWrite;
+}
+
 }  // namespace
 
 NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
@@ -33,9 +39,11 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
                  suspension_timer_.StartIfIdle(Duration::zero(),
                                                [this] { ReleaseExecutionShare(); });
                }),
+      write_hold_(resources.loop, *disk_,
+                  [this] { return is_blocked_ && stream_->GetQueuedBytes() == 0; }),
       fence_(
-          resources.loop, disk_usage.fences, replies_, features.is_direct, [this] { Resume(); },
-          [this] { on_finished_(); }),
+          resources.loop, disk_usage.fences, replies_, write_hold_, features.is_direct,
+          [this] { Resume(); }, [this] { on_finished_(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
           [this] { on_finished_(); }) {}
@@ -73,6 +81,7 @@ void NbdTransmission::Abandon() {
   stream_ = nullptr;
   suspension_timer_.Cancel();
   replies_.Close();
+  write_hold_.Cancel();
   fence_.Close();
   memory_account_.Close();
   std::erase_if(usage_.GetDiskUsage().waiters,
@@ -107,6 +116,9 @@ NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
   current_request_ = &resources_.requests.Acquire();
   *current_request_ = {header, error, has_work ? uint32_t{header.length} : 0};
   fence_.BeginRequest(header.offset, header.length);
+  if (!features_.is_direct && error == Error::kNone && has_work && header.length != 0 &&
+      GetRequestKind(header.command) == ConnectionFence::RequestKind::kWrite)
+    write_hold_.BeginWrite();
   return Step::kProgress;
 }
 
@@ -151,6 +163,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
     }
     if (operation->ticket) operation->ticket->RecordPayload(part.size());
     received_payload_bytes_ += part.size();
+    write_hold_.RecordPayload(part.size());
     if (!operation->buffer) operation->buffer = resources_.buffers.Allocate(length);
     // GCC 12 compiles std::ranges::copy from a const span to a loop over single bytes.
     std::copy(part.begin(), part.end(),
@@ -217,14 +230,13 @@ void NbdTransmission::SubmitOperation(NbdOperation& operation) {
     disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &fence_);
   }
   operation.disk_request = disk_->GetLastRequestId();
+  write_hold_.RecordSubmission(operation.disk_request);
 }
 
 NbdTransmission::Step NbdTransmission::PassFence() {
-  const Command command = current_request_->header.command;
-  auto kind = ConnectionFence::RequestKind::kWrite;
-  if (command == Command::kRead) kind = ConnectionFence::RequestKind::kRead;
-  if (command == Command::kBlockStatus) kind = ConnectionFence::RequestKind::kQuery;
-  const ConnectionFence::Result result = fence_.AdmitRequest(kind, receiving_operation_);
+  const bool has_unsent_replies = usage_.GetOperationCount() > 1 || stream_->GetQueuedBytes() != 0;
+  const ConnectionFence::Result result = fence_.AdmitRequest(
+      GetRequestKind(current_request_->header.command), receiving_operation_, has_unsent_replies);
   if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
   return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }

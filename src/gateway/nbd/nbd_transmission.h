@@ -104,6 +104,7 @@ class NbdTransmission {
   Callback on_finished_;
   Timer suspension_timer_{resources_.loop};
   ReplyStream replies_;
+  WriteHold write_hold_;
   ConnectionFence fence_;
   ClientMemory::Account memory_account_;
   uint64_t received_payload_bytes_ = 0;

@@ -123,6 +123,7 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
 void NbdTransmission::RestoreState(const pb::SavedNbdTransmission& saved) {
   replies_.RestoreState(saved.replies());
   fence_.RestoreState(saved.fence());
+  write_hold_.Cancel();
   is_disconnecting_ = saved.is_disconnecting();
   for (const pb::SavedNbdRequest& entry : saved.requests()) {
     NbdRequest& request = resources_.requests.Acquire();

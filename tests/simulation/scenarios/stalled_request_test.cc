@@ -179,6 +179,24 @@ TEST_F(OverlapTest, DetachOfTheWaitingGatewayLetsTheOwnerServeReachableBlocks) {
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(OverlapTest, BothGatewaysKeepAcquiringASharedDiskBesideAnUnavailableSegment) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  KillSecondSegment();
+  // This read keeps gateway-1 waiting for the disk, until gateway-0 restarts.
+  StartRequest(GetGateway(0), {RequestKind::kRead, kStripeSize});
+  const Result read = StartRequest(GetGateway(1), kReadBlock);
+  simulation_.RunFor(8s);
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  ASSERT_EQ(WaitForResult(read), StatusCode::kOk);
+  for (size_t count = 0; count < 40; ++count) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(count % 2), "disk", kWriteBlock, 2s));
+    simulation_.RunFor(count < 2 ? 0ms : 300ms);
+  }
+  StartServers();
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(OverlapTest, KnownBugReachableBlockWaitsForTheReleaseOfASharedDisk) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
   KillSecondSegment();

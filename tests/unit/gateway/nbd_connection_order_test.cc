@@ -10,6 +10,7 @@ using nbd::Error;
 class NbdConnectionOrderTest : public RawClientFixture, public testing::WithParamInterface<bool> {
  protected:
   NbdConnectionOrderTest() {
+    RestartServer({.allows_multi_conn = true});
     if (!GetParam()) return;
     std::tie(listener, address) = ListenOnFreePort(
         "127.0.0.1",
@@ -19,7 +20,7 @@ class NbdConnectionOrderTest : public RawClientFixture, public testing::WithPara
   // Closes a connection with an unread write of "old" at offset 0. A connection that has been
   // writing beside it then sends `request`.
   void SendAfterClose(const std::string& request) {
-    RestartServer({.max_operations_per_connection = 1});
+    RestartServer({.allows_multi_conn = true, .max_operations_per_connection = 1});
     RecordingStream& old_client = Connect("disk");
     RecordingStream& client = Connect("disk");
     EXPECT_EQ(Execute(client, EncodeWrite(0, "one")), Error::kNone);
@@ -80,8 +81,10 @@ TEST_P(NbdConnectionOrderTest, ManyUnansweredWritesOverlapReadsOfAnotherConnecti
 }
 
 TEST_P(NbdConnectionOrderTest, LongReadContinuesAfterTheProbeOfAnotherConnection) {
-  RestartServer(
-      {.max_bytes_per_connection = kGiB, .max_bytes_per_disk = kGiB, .max_total_bytes = kGiB});
+  RestartServer({.allows_multi_conn = true,
+                 .max_bytes_per_connection = kGiB,
+                 .max_bytes_per_disk = kGiB,
+                 .max_total_bytes = kGiB});
   RecordingStream& writer = Connect("disk");
   RecordingStream& reader = Connect("disk");
   // Unread replies keep the probe from being acknowledged.

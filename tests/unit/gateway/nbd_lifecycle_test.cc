@@ -50,7 +50,7 @@ TEST_F(NbdLifecycleTest, AClosedConnectionKeepsItsBuffersUntilTheDiskFinishes) {
 }
 
 TEST_F(NbdLifecycleTest, UnreadRequestsOfAClosedConnectionNeverFollowThoseOfANewOne) {
-  RestartServer({.max_operations_per_connection = 1});
+  RestartServer({.allows_multi_conn = true, .max_operations_per_connection = 1});
   GetCoverageCounts().clear();
   RecordingStream& old_client = Connect("disk");
   disk.SetStalled(true);
@@ -76,7 +76,7 @@ class NbdTcpTest : public RawClientFixture {
 };
 
 TEST_F(NbdTcpTest, RequestsAheadOfAnUndeliveredCloseNeverFollowThoseOfANewConnection) {
-  RestartServer({.max_operations_per_connection = 1});
+  RestartServer({.allows_multi_conn = true, .max_operations_per_connection = 1});
   for (const std::string& old_request :
        {EncodeWrite(0, "old"), EncodeRequest(Command::kTrim, 0, kBlockSize)}) {
     RecordingStream& old_client = Connect("disk");
@@ -99,6 +99,7 @@ TEST_F(NbdTcpTest, RequestsAheadOfAnUndeliveredCloseNeverFollowThoseOfANewConnec
 }
 
 TEST_F(NbdTcpTest, OpenConnectionsKeepWritingBesideNewOnes) {
+  RestartServer({.allows_multi_conn = true});
   RecordingStream& client = Connect("disk");
   disk.failing_offset = kBlockSize;
   for (int round = 0; round < 10; ++round) {

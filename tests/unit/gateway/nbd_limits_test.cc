@@ -132,7 +132,7 @@ TEST_F(NbdLimitsTest, ALargeWriteReachesTheDiskInOneCall) {
 }
 
 TEST_F(NbdLimitsTest, LargeWritesShareOneBudget) {
-  RestartServer({.large_write_stall_timeout = 1h});
+  RestartServer({.allows_multi_conn = true, .large_write_stall_timeout = 1h});
   const std::string write = EncodeWrite(0, std::string(20 * kMiB, 'x'));
   disk.SetStalled(true);
   Send(Connect("disk"), write);
@@ -224,7 +224,7 @@ TEST_F(NbdLimitsTest, UnconfirmedWriteClosesItsConnection) {
 }
 
 TEST_F(NbdLimitsTest, ClientLimitFailsNoRequestOfActiveClients) {
-  RestartServer({.max_client_bytes = 0, .client_stall_timeout = 1h});
+  RestartServer({.allows_multi_conn = true, .max_client_bytes = 0, .client_stall_timeout = 1h});
   for (int index = 0; index < 8; ++index) Connect(index % 2 == 0 ? "disk" : "other");
   for (RecordingStream& client : clients) {
     Send(client, EncodeWrite(0, std::string(3 * kMiB, 'x')) +

@@ -60,6 +60,7 @@ std::vector<uint32_t> GetBlockStatus(nbd_handle* handle, uint64_t offset, uint64
 }
 
 TEST_F(NbdRealClientsTest, AdvertisesItsFeatures) {
+  RestartServer({.allows_multi_conn = true});
   RunClient([&] {
     const Handle handle = Connect("disk");
     EXPECT_EQ(nbd_get_size(handle.get()), kDiskSize);
@@ -103,6 +104,7 @@ TEST_F(NbdRealClientsTest, ListsExportsAndContexts) {
 }
 
 TEST_F(NbdRealClientsTest, TransfersUnalignedRangesInEveryReplyMode) {
+  RestartServer({.allows_multi_conn = true});
   disk.completes_in_reverse_order = true;
   const std::string random_bytes = MakeRandomBytes(33 * kMiB, 1);
   RunClient([&] {
