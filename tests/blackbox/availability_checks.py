@@ -122,7 +122,9 @@ def measure_export_stalls(record: Record, topology: Topology,
 def measure_stalls(record: Record) -> Iterator[Stall]:
     topology = Topology(record)
     requests_by_disk = defaultdict(list)
-    for request in record.requests:
+    for attempt in record.requests:
+        # A repetition continues the wait of its first attempt.
+        request = attempt._replace(start=attempt.first_start) if attempt.first_start else attempt
         if request.end - request.start >= MINIMUM_STALL_SECONDS:
             client = record.clients[request.client_id]
             requests_by_disk[client.nodes[0], client.disk].append(request)
@@ -266,6 +268,28 @@ def may_add_whiteouts(record: Record, trim: Request) -> bool:
     return not unshared_blocks.issuperset(trim.blocks)
 
 
+@functools.cache
+def may_refuse_write(record: Record, client_id: int, handshake_end: float) -> bool:
+    """Returns whether docs/nbd.md lets the gateway close that connection of a possible proxy."""
+    client, requests = record.clients[client_id], record.requests_by_client[client_id]
+    writes = [request for request in requests if request.handshake_end == handshake_end
+              and request.kind in MODIFYING_KINDS and request.error == DISCONNECTED]
+    if not writes:
+        return False
+    # The gateway ends the negotiation before the client sees that.
+    start = max((request.start for request in requests
+                 if request.kind == "connect" and request.end <= handshake_end),
+                default=handshake_end)
+    end = max(write.end for write in writes)
+    written_cells = {cell for write in writes for cell in write.cells}
+    return (is_moving(record, client.disk, start, end)
+            or any(flood.disk == client.disk and flood.overlaps(start, end)
+                   for flood in record.list_events("flood"))
+            or any(other.client_id != client_id and other.start <= end and start <= other.end
+                   and not written_cells.isdisjoint(other.cells)
+                   for other in record.list_requests(client.disk)))
+
+
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
                       full_intervals: list[Event]) -> bool:
     if request.error == NO_SPACE:
@@ -290,6 +314,9 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
             for outage in list_silences(record, gateway))
     start = request.start
     if request.error == DISCONNECTED and request.handshake_end is not None:
+        if client.may_be_proxy and may_refuse_write(record, client.client_id,
+                                                    request.handshake_end):
+            return True
         # Linux may close a killed process's io_uring sockets after its successor has started.
         start = request.handshake_end
     return request.error in SHUTDOWN_ERRORS and any(

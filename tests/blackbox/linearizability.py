@@ -92,9 +92,19 @@ def generate_successors(operations: list[Operation], concurrent: list[int],
             yield advance_state(state, index, value[:first] + values + value[first + len(values):])
 
 
+def remove_unread_optional_writes(operations: list[Operation]) -> list[Operation]:
+    """Such a write is the last one before no read of its cells, so an order without it is valid."""
+    read_cells = {cell for operation in operations if not operation.is_write
+                  for cell in enumerate(operation.values, operation.first_cell)}
+    return [operation for operation in operations
+            if not (operation.is_write and operation.is_optional
+                    and read_cells.isdisjoint(enumerate(operation.values, operation.first_cell)))]
+
+
 def find_unexplained_operation(operations: list[Operation]) -> Operation | None:
     """Returns the first operation that no linearization includes, or None if there is none."""
-    operations = sorted(operations, key=lambda operation: operation.end)
+    operations = sorted(remove_unread_optional_writes(operations),
+                        key=lambda operation: operation.end)
     concurrent = list_concurrent_operations(operations)
     stack = [iter([State(0, frozenset(), (ZERO,) * CELLS_PER_BLOCK)])]
     visited: set[State] = set()

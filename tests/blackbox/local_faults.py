@@ -304,7 +304,8 @@ class FaultInjector:
         """The gateway's socket workers carry the recorded requests; slow devices decline reads."""
         disk = self.random.choice(self.recorder.disks)
         gateway = self.recorder.get_gateway(disk)
-        with flood_with_reads(self.recorder.load_clients[disk].uri):
+        with (self.recorder.log_interval("flood", disk=disk),
+              flood_with_reads(self.recorder.load_clients[disk].uri)):
             self.recorder.wait_for_scan(self.recorder.start_client("scan", disk, gateway))
             self.random.choice([self.inject_kill_server, self.inject_pause_server,
                                 self.inject_close_connections, self.inject_kill_gateway])()

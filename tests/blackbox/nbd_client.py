@@ -5,6 +5,9 @@ It reads one-byte commands from standard input:
                      have ended.
   RECONNECT_COMMAND  Closes every connection with requests in flight, and reconnects.
   end of file        Waits `drain_seconds` for the requests in flight, and exits.
+
+With `is_single_connection`, it repeats its unanswered requests after a disconnection, as QEMU does.
+Each attempt is a request of its own in the record, and a repeated write has new data.
 """
 
 import dataclasses
@@ -15,8 +18,9 @@ import select
 import socket
 import sys
 import time
+from collections import deque
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any, NamedTuple, TextIO
 
 import nbd
 
@@ -44,6 +48,17 @@ class ClientSettings:
     seed: int
     requests_per_second: float
     drain_seconds: float
+    is_single_connection: bool
+
+
+class Operation(NamedTuple):
+    """A request, with its repetitions."""
+
+    number: int
+    kind: RequestKind
+    cells: range
+    # Set for a repetition.
+    first_start: float | None = None
 
 
 class Connection:
@@ -62,10 +77,14 @@ class RecordingClient:
         self.output = output
         self.profile = PROFILES[settings.profile_name]
         self.workload = self.profile.generate_workload(settings.seed, settings.cell_count)
-        self.connections = [Connection() for _ in range(CONNECTION_COUNT)]
+        self.connections = [
+            Connection() for _ in range(1 if settings.is_single_connection else CONNECTION_COUNT)]
         # By sequence number, in ascending order.
         self.in_flight: dict[int, Request] = {}
         self.sent_count = 0
+        self.operation_count = 0
+        self.unfinished_operation_numbers: set[int] = set()
+        self.repetitions: deque[Operation] = deque()
         self.burst_time = 0.0
         self.progress_targets: list[int] = []
         self.drain_deadline: float | None = None
@@ -128,8 +147,8 @@ class RecordingClient:
         if time.monotonic() - next(reversed(self.in_flight.values())).start > STALLED_READ_SECONDS:
             blocks = list_hot_blocks(self.settings.cell_count // CELLS_PER_BLOCK)
             first = blocks[self.sent_count % len(blocks)] * CELLS_PER_BLOCK
-            self.send_request(usable[self.sent_count % len(usable)], "read",
-                              range(first, first + CELLS_PER_BLOCK))
+            self.send_request(usable[self.sent_count % len(usable)],
+                              self.create_operation("read", range(first, first + CELLS_PER_BLOCK)))
 
     def send_requests(self) -> None:
         usable = self.list_usable_connections()
@@ -138,16 +157,34 @@ class RecordingClient:
             connection = usable[self.sent_count % len(usable)]
             if connection.handle.aio_is_dead() or connection.handle.aio_is_closed():
                 return
+            if self.repetitions:
+                self.send_request(connection, self.repetitions.popleft())
+                continue
             kind_and_cells = next(self.workload, None)
             if kind_and_cells is None:
                 self.start_draining()
                 return
-            self.send_request(connection, *kind_and_cells)
-            if self.sent_count % self.profile.burst_length == 0:
+            self.send_request(connection, self.create_operation(*kind_and_cells))
+            if self.operation_count % self.profile.burst_length == 0:
                 self.burst_time = (time.monotonic()
                                    + self.profile.burst_length / self.settings.requests_per_second)
 
-    def send_request(self, connection: Connection, kind: RequestKind, cells: range) -> None:
+    def create_operation(self, kind: RequestKind, cells: range) -> Operation:
+        self.operation_count += 1
+        self.unfinished_operation_numbers.add(self.operation_count)
+        return Operation(self.operation_count, kind, cells)
+
+    def finish_attempt(self, operation: Operation, request: Request) -> None:
+        self.record_request(request)
+        if (request.error == DISCONNECTED and self.settings.is_single_connection
+                and self.settings.profile_name != "scan"):
+            repetition = operation._replace(first_start=operation.first_start or request.start)
+            self.repetitions = deque(sorted([*self.repetitions, repetition]))
+        else:
+            self.unfinished_operation_numbers.remove(operation.number)
+
+    def send_request(self, connection: Connection, operation: Operation) -> None:
+        kind, cells = operation.kind, operation.cells
         self.sent_count += 1
         sequence = self.sent_count
         offset = get_cell_offset(cells.start)
@@ -169,8 +206,8 @@ class RecordingClient:
                 values = decode_cells(bytes(data), cells) if kind == "read" and not error else []
                 if kind == "status" and not error:
                     values = decode_extents(extents, cells)
-                self.record_request(
-                    request._replace(end=end, error=error, read_values=tuple(values)))
+                self.finish_attempt(
+                    operation, request._replace(end=end, error=error, read_values=tuple(values)))
             return 1  # Retires the command in libnbd.
 
         def handle_completion(error: Any) -> int:
@@ -178,7 +215,8 @@ class RecordingClient:
 
         self.in_flight[sequence] = Request(self.settings.client_id, kind, cells.start, len(cells),
                                            time.monotonic(), 0, written_value=value,
-                                           handshake_end=connection.handshake_end)
+                                           handshake_end=connection.handshake_end,
+                                           first_start=operation.first_start)
         handle = connection.handle
         try:
             if kind == "read":
@@ -198,7 +236,7 @@ class RecordingClient:
             complete_request(errno.ENOTCONN if handle.aio_is_dead() else error.errnum)
 
     def report_progress(self) -> None:
-        ended_count = next(iter(self.in_flight), self.sent_count + 1) - 1
+        ended_count = min(self.unfinished_operation_numbers, default=self.operation_count + 1) - 1
         while self.progress_targets and self.progress_targets[0] <= ended_count:
             self.progress_targets.pop(0)
             os.write(sys.stdout.fileno(), PROGRESS_COMMAND)
@@ -231,7 +269,7 @@ class RecordingClient:
 
     def handle_command(self, command: bytes) -> None:
         if command == PROGRESS_COMMAND:
-            self.progress_targets.append(self.sent_count + PROGRESS_REQUEST_COUNT)
+            self.progress_targets.append(self.operation_count + PROGRESS_REQUEST_COUNT)
         elif command == RECONNECT_COMMAND:
             self.burst_time = 0
             self.send_requests()

@@ -43,6 +43,8 @@ class Request(NamedTuple):
     read_values: tuple[int, ...] = ()
     # When the gateway had completed the handshake of the request's connection, if recorded.
     handshake_end: float | None = None
+    # For the repetition of a request after a disconnection: the `start` of the first attempt.
+    first_start: float | None = None
 
     @property
     def cells(self) -> range:
@@ -66,7 +68,8 @@ class Event:
     disk       `disk` was created with `cell_count` cells, as a clone of `parent` if that is set.
     flatten    `disk flatten DISK` ran. `error` is set if it failed.
     load       Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
-               With `is_guest`, they passed through a Linux guest.
+               With `is_guest`, they passed through a Linux guest. With `may_be_proxy`, the
+               gateway did not count it as direct; see docs/nbd.md.
     scan       Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
     snapshot   `snapshot create DISK@NAME` ran. `error` is set if it failed.
     attach     `disk attach` attached `disk`, or one of its snapshots, to gateway `nodes[0]`.
@@ -75,13 +78,15 @@ class Event:
     crash      An outage that also closes the nodes' connections.
     partition  Fault `name` cut each of `nodes` from each of `peers`, in one direction or both.
     slowdown   Fault `name` slowed `nodes` down. It excuses nothing.
+    flood      An unrecorded client read all of `disk` repeatedly.
     full       Another disk filled the cluster up to its usable capacity.
     map        `disk show` gave `generation`, and in `segments` each replica's server and state.
     expulsion  `server list` showed `nodes[0]` as expelled.
     """
 
     kind: Literal["cluster", "disk", "load", "scan", "snapshot", "attach", "fence", "outage",
-                  "crash", "partition", "slowdown", "full", "map", "expulsion", "flatten"]
+                  "crash", "partition", "slowdown", "full", "map", "expulsion", "flatten",
+                  "flood"]
     start: float
     end: float
     disk: str = ""
@@ -95,6 +100,7 @@ class Event:
     segments: list[list[list[str]]] = dataclasses.field(default_factory=list)
     is_guest: bool = False
     parent: str = ""
+    may_be_proxy: bool = False
 
     def contains(self, start: float, end: float) -> bool:
         return self.start <= start and end <= self.end

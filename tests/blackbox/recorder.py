@@ -87,6 +87,8 @@ class Recorder:
         self.min_clone_copy_count = 2
         # While nodes of 0.5.0 run, there are no clones, group snapshots or third copies.
         self.is_upgrading = False
+        # The gateways have their default settings, and so disconnect a client at some writes.
+        self.is_single_connection = False
         self.create_options: list[str] = []
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
@@ -189,8 +191,10 @@ class Recorder:
             client_id, uri, str(get_request_path(self.directory, client_id)), CELL_COUNT,
             "scan" if kind == "scan" else self.get_profile_name(disk),
             self.seed * 100_000 + client_id,
-            math.inf if kind == "scan" else self.requests_per_second, TIMEOUT_SECONDS)
-        event = Event(kind, time.monotonic(), 0, disk, snapshot_name, [gateway], client_id)
+            math.inf if kind == "scan" else self.requests_per_second, TIMEOUT_SECONDS,
+            self.is_single_connection)
+        event = Event(kind, time.monotonic(), 0, disk, snapshot_name, [gateway], client_id,
+                      may_be_proxy=self.is_single_connection)
         process = subprocess.Popen(
             [sys.executable, nbd_client.__file__, json.dumps(dataclasses.asdict(settings))],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)

@@ -69,7 +69,8 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.is_upgrading = isinstance(cluster, MixedCluster)
-    if not recorder.is_upgrading:
+    recorder.is_single_connection = arguments.single_connection
+    if not recorder.is_upgrading and not arguments.single_connection:
         gateway_settings.enable_multi_conn(cluster)
         nodes.wait_until_healthy()
     if arguments.index_memory:
@@ -166,12 +167,16 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
                         help="set index_memory on the initial storage servers, such as 32K")
     parser.add_argument("--upgrade-from", type=Path, metavar="BINARY",
                         help="start with this binary of 0.5.0, and first upgrade node by node")
+    parser.add_argument("--single-connection", action="store_true",
+                        help="do not set nbd_multi_conn, and give each client one connection")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
     parser.add_argument("--vhost-user", action="store_true",
                         help="send each disk's load through a Linux guest and vhost-user-blk")
     arguments = parser.parse_args(command_line)
     if arguments.upgrade_from and (arguments.partitions or arguments.vhost_user):
         parser.error("--upgrade-from supports neither --partitions nor --vhost-user")
+    if arguments.single_connection and (arguments.upgrade_from or arguments.vhost_user):
+        parser.error("--single-connection supports neither --upgrade-from nor --vhost-user")
     supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else DEFAULT_FAULT_NAMES
     if arguments.partitions:
         if arguments.vhost_user:

@@ -37,13 +37,15 @@ def make_map(start, first_segment, generation=1, end=99):
         for segment in segments])
 
 
-def find_failed_checks(requests, events=(), cell_count=0, move_time=0, is_guest=False):
+def find_failed_checks(requests, events=(), cell_count=0, move_time=0, is_guest=False,
+                       may_be_proxy=False):
     """Checks a record of one disk. The read-back must cover `cell_count` cells."""
     first_change = min((event.start for event in events if event.kind == "map"), default=99)
     record = Record([
         Event("cluster", 0, 0, nodes=METADATA_SERVERS),
         Event("disk", 0, 0, "disk", cell_count=cell_count),
-        Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER, is_guest=is_guest),
+        Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER, is_guest=is_guest,
+              may_be_proxy=may_be_proxy),
         Event("load", move_time, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
         Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
@@ -442,3 +444,35 @@ def test_partition_with_a_tunnel_excuses_nothing(nodes, has_tunnel):
     expected = {"availability", "unexpected error"} if has_tunnel else set()
     write = make_write(1, 2, 21, error="EIO")
     assert find_failed_checks([write], [partition, SNAPSHOT]) == expected
+
+
+def make_refused_request(request):
+    return request._replace(error=DISCONNECTED, handshake_end=2, read_values=())
+
+
+@pytest.mark.parametrize("other_requests, events, move_time, is_allowed", [
+    ([], [], 90, False),
+    ([], [], 4, True),
+    ([make_read(ZERO, 3, 4, SCANNER)], [], 90, True),
+    ([make_read(ZERO, 3, 4, SCANNER, first_cell=4)], [], 90, False),
+    ([make_read(ZERO, 0, 1, SCANNER)], [], 90, False),
+    ([make_read(ZERO, 7, 8, SCANNER)], [], 90, False),
+    ([make_read(ZERO, 3, 4)], [], 90, False),
+    ([], [Event("flood", 3, 4, "disk")], 90, True),
+    ([], [Event("flood", 3, 4, "other")], 90, False),
+])
+def test_only_a_write_that_follows_another_client_may_disconnect_a_possible_proxy(
+        other_requests, events, move_time, is_allowed):
+    write = make_refused_request(make_write(7, 5, 6))
+    read = make_refused_request(make_read(ZERO, 5, 6))
+    for requests, may_be_proxy, expects_error in [
+            ([write, read], True, not is_allowed), ([write], False, True), ([read], True, True)]:
+        assert find_failed_checks(
+            requests + other_requests, events, move_time=move_time,
+            may_be_proxy=may_be_proxy) == ({"unexpected error"} if expects_error else set())
+
+
+def test_repetition_waits_since_its_first_attempt():
+    write = make_write(7, 20, 21)
+    assert find_failed_checks([write._replace(first_start=15)]) == set()
+    assert find_failed_checks([write._replace(first_start=5)]) == {"availability"}

@@ -21,6 +21,15 @@ def test_read_beside_many_writes_decides_the_order_of_earlier_ones(read_value, i
     assert find_unexplained_operation(operations) == (None if is_linearizable else read)
 
 
+def test_many_unanswered_writes_do_not_exhaust_the_search():
+    writes = [Operation(0, 1 + value, True, True, value % CELLS_PER_BLOCK, (value,), None)
+              for value in range(1, 41)]
+    # The read needs the first write to have taken effect, and none of the others.
+    read = Operation(50, 51, False, False, 0, (ZERO, 1, ZERO, ZERO), None)
+    overlapping_write = Operation(0, 45, True, True, 0, (99,) * CELLS_PER_BLOCK, None)
+    assert find_unexplained_operation([*writes, overlapping_write, read]) is None
+
+
 def is_valid_order(operations):
     value = [ZERO] * 4
     for index, operation in enumerate(operations):

@@ -8,10 +8,16 @@ from run_local import parse_arguments, run_and_check
 
 # Covers a read lease, a leader election and a repair in sequence, on a busy machine.
 STALL_LIMIT_SECONDS = 15.0
+# These change the owner, or add a connection beside the load's.
+CONNECTION_FAULT_NAMES = ["close_connections", "flood_reads", "hand_over", "kill_gateway",
+                          "kill_server", "move_forced", "move_shared", "move_without_server",
+                          "pause_shared_owner", "return_disk"]
 
 
-@pytest.mark.parametrize("options", [[], ["--copies", "2", "--faults", *FAULT_NAMES]],
-                         ids=["mixed", "two-copies"])
+@pytest.mark.parametrize(
+    "options", [[], ["--copies", "2", "--faults", *FAULT_NAMES], ["--single-connection"],
+                ["--single-connection", "--faults", *CONNECTION_FAULT_NAMES]],
+    ids=["mixed", "two-copies", "default-settings", "default-settings-connections"])
 def test_promises_hold_under_random_faults(tmp_path, options):
     output_directory = tmp_path / "run"
     arguments = parse_arguments(
