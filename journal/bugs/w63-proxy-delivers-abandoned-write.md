@@ -18,6 +18,10 @@ an overlapping request of another connection since then, or another gateway's ow
 
 Ordering the connections by age was rejected: a client can also abandon a new connection and continue on an older one.
 
+**Open.** An NBD server inside `qemu-system` that exports the disk again is a proxy, and counts as direct. No safe rule was found. The forwarded requests use the guest's connection and look the same, the server
+can start at any time, and every QEMU under libvirt has listening and accepted sockets. Counting all of QEMU as a proxy would pause each VM after a live migration with libvirt 9.0, which cannot reconnect.
+The expected failure is `test_write_that_qemu_system_forwards_follows_no_later_write`.
+
 **Cost.** A client other than QEMU, `nbd-client` and `fio`, or any client over TCP, is disconnected when it writes bytes that another connection has requested, unless `nbd_multi_conn` is set. `nbdcopy` writes on one connection.
 Opening a shared disk changes its owner. A connection beside others uses up to 512 KiB more. The gateway's unit no longer hides other users' processes. The handover format is 2, so a return to 0.6.0 needs a restart.
 

@@ -4,6 +4,8 @@ A raw connection that stays open stands for a proxy whose client has closed.
 """
 
 import contextlib
+import json
+import os
 import signal
 import subprocess
 import time
@@ -12,7 +14,7 @@ import pytest
 
 from expected_failure import check_promise, mark_known_bug
 from local_cluster import TIMEOUT_SECONDS, get_release_binary, run_checked
-from nbd_io import BLOCK_SIZE, connect_nbd, send_read
+from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
 from test_gateway_handover import select_transport
@@ -116,25 +118,41 @@ def test_qemu_without_reconnection_writes_after_other_clients(new_cluster, uri):
             qemu.wait(TIMEOUT_SECONDS)
 
 
-@mark_known_bug("a repeated write precedes other requests only for a fixed time")
-@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_slow_repetition_of_a_write_passes_a_reader(new_cluster, uri, is_shared):
-    reader_uri = uri
-    if is_shared:
-        reader_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
-    request = encode_request(WRITE, 0, NEW_BLOCK)
-    reply = b""
-    with connect_nbd(reader_uri) as reader:
-        # The first write is refused, and the second repeats it.
-        for _ in range(2):
-            with connect_raw(uri) as writer, contextlib.suppress(ConnectionError):
-                writer.sendall(request[:-1])
-                time.sleep(1)
-                assert send_read(reader, 0, BLOCK_SIZE).wait_for_reply()
-                writer.sendall(request[-1:])
-                reply = receive_bytes(writer, len(SUCCESS_REPLY))
-    check_promise(reply == SUCCESS_REPLY, "the repetition is refused too")
+@mark_known_bug("the gateway cannot tell the requests that QEMU forwards from its own")
+@pytest.mark.parametrize("uri", ["unix"], indirect=True)
+def test_write_that_qemu_system_forwards_follows_no_later_write(new_cluster, uri):
+    socket_path = new_cluster.directory / "qemu.sock"
+    node = {"driver": "nbd", "node-name": "disk", "export": "disk",
+            "server": {"type": "unix", "path": str(get_socket_path(uri))}}
+    with subprocess.Popen(
+            ["qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display", "none", "-qmp",
+             "stdio", "-blockdev", json.dumps(node)],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as qemu:
+        def execute_command(name, **arguments):
+            print(json.dumps({"execute": name, "arguments": arguments}), file=qemu.stdin,
+                  flush=True)
+            while "return" not in (reply := json.loads(qemu.stdout.readline())):
+                assert "error" not in reply
+
+        try:
+            execute_command("qmp_capabilities")
+            execute_command("nbd-server-start",
+                            addr={"type": "unix", "data": {"path": str(socket_path)}})
+            execute_command("nbd-server-add", device="disk", writable=True)
+            with connect_raw(f"nbd+unix:///disk?socket={socket_path}") as client:
+                qemu.send_signal(signal.SIGSTOP)
+                os.waitid(os.P_PID, qemu.pid, os.WSTOPPED)
+                client.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+            with connect_nbd(uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+                qemu.send_signal(signal.SIGCONT)
+                deadline = time.monotonic() + TIMEOUT_SECONDS
+                while time.monotonic() < deadline:
+                    check_promise(handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK,
+                                  "the abandoned write has replaced the acknowledged one")
+                    time.sleep(0.01)
+        finally:
+            qemu.kill()
 
 
 def test_connections_of_the_previous_release_keep_their_multi_conn_flag(new_cluster):
