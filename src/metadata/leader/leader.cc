@@ -18,6 +18,7 @@
 #include "metadata/leader/reconfiguration/read_lease_record.h"
 #include "protocol/authorization.h"
 #include "protocol/conversions.h"
+#include "protocol/new_snapshots.h"
 
 namespace petal {
 namespace {
@@ -103,7 +104,11 @@ void Leader::OnDiskChanged(const DiskState& disk, const std::set<std::string>& o
   gateways_.OnDiskChanged(disk, old_gateways);
   if (!disk.IsHandedOver()) reconciler_.MarkDisk(disk.record.id());
   if (disk.record.release_requested()) {
-    release_times_.try_emplace(disk.record.id(), context_.GetTime());
+    // A delayed request must not wait longer for a silent owner.
+    release_times_.try_emplace(disk.record.id(),
+                               successors_.GetDelays()
+                                   .FindDelayStart(disk.record, context_.GetTime())
+                                   .value_or(context_.GetTime()));
   } else if (HasFlattenOwner(disk.record)) {
     release_times_[disk.record.id()] = context_.GetTime();
   } else {
@@ -193,12 +198,22 @@ Task<CallResult> Leader::HandleAdminRequest(std::shared_ptr<Channel> client,
   if (request.has_trust_servers())
     PETAL_CO_RETURN_IF_ERROR(co_await proof_.TakeTrustedMembers(request));
   PETAL_CO_RETURN_IF_ERROR(proof_.AdmitRequest(request));
+  std::vector<DiskId> snapshot_disks;
+  for (const pb::AdminRequest::CreateSnapshot& create : ListNewSnapshots(request)) {
+    if (const DiskState* disk = context_.state.FindDisk(create.disk())) {
+      successors_.GetDelays().RecordSnapshotAttempt(disk->record, context_.GetTime());
+      snapshot_disks.push_back(disk->record.id());
+    }
+  }
   CallResult result = pb::Response();
   if (!request.has_trust_servers() || !request.trust_servers().names().empty() ||
       IsRepeatable(context_.state, request)) {
     result =
         co_await ConfirmAdminRequest(context_, monitor_, servers_, backup_writer_,
                                      std::move(client), request, admin_.HandleRequest(request));
+  }
+  if (result.ok()) {
+    for (const DiskId disk : snapshot_disks) successors_.GetDelays().RecordSnapshotSuccess(disk);
   }
   if (result.ok() && request.has_trust_servers()) proof_.AddNotices(*result->mutable_admin());
   // The quorum that confirmed the leadership may have included a member that has just started.
@@ -371,6 +386,11 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
         !successors_.AdmitRequest(disk->record, session->name, context_.GetTime())) {
       return responder.SendStatus(
           absl::UnavailableError("another gateway has waited longer for the disk"));
+    }
+    if (disk != nullptr && request.owner_request().action() == pb::OwnerRequest::ACQUIRE &&
+        std::ranges::count(disk->record.attachments(), session->name) != 0 &&
+        successors_.GetDelays().DelayRequest(disk->record, context_.GetTime())) {
+      return responder.SendStatus(absl::UnavailableError("a snapshot of the disk goes first"));
     }
     pb::Command command;
     command.mutable_owner()->set_gateway(session->name);

@@ -199,6 +199,51 @@ TEST_F(FlattenTest, SharedDiskAdvancesWhileBothGatewaysReadWithoutAPause) {
   EXPECT_THAT(read_counts_, testing::Each(testing::Gt(3)));
 }
 
+// The parameter is the disk on which both gateways have requests.
+class BusySharedDiskTest : public CloneTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void ReadUntilStopped(size_t gateway_index) {
+    if (is_stopped_) return;
+    GetGateway(gateway_index)
+        .SubmitRequest(GetParam(), kReadFirstBlock, [this, gateway_index](const Status& status) {
+          if (!status.ok()) return;
+          ++read_counts_[gateway_index];
+          ReadUntilStopped(gateway_index);
+        });
+  }
+
+  bool is_stopped_ = false;
+  std::array<size_t, 2> read_counts_{};
+};
+
+INSTANTIATE_TEST_SUITE_P(Disks, BusySharedDiskTest, testing::Values("disk", "clone"));
+
+TEST_P(BusySharedDiskTest, SnapshotsSucceedAndBothGatewaysContinue) {
+  for (const GatewayNode& gateway : cluster_.GetGatewayNodes()) {
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", fmt::format("name: '{}' gateway: '{}' shared: true",
+                                                            GetParam(), gateway.GetName())));
+  }
+  // The release is then requested before the segments are handed over.
+  for (const StorageNode& server : cluster_.GetStorageNodes()) {
+    for (const MetadataNode& node : cluster_.GetMetadataNodes())
+      network_.SetLinkLatency(server.GetName(), node.GetName(), 10ms);
+  }
+  for (const size_t gateway_index : {0, 1}) ReadUntilStopped(gateway_index);
+  simulation_.RunFor(1s);
+  for (int index = 0; index < 10; ++index) {
+    read_counts_ = {};
+    EXPECT_TRUE(cluster_
+                    .CallAdmin("create_snapshot",
+                               fmt::format("disk: '{}' snapshot: 's{}'", GetParam(), index), 1s)
+                    .ok())
+        << "snapshot " << index;
+    simulation_.RunFor(500ms);
+    EXPECT_THAT(read_counts_, testing::Each(testing::Gt(0)));
+  }
+  is_stopped_ = true;
+  simulation_.RunFor(1s);
+}
+
 // A successor of the gateway has such a fill if its view predates the end of the flatten.
 TEST_F(FlattenTest, FillBehindATrimIsDroppedAfterTheUnlink) {
   // The clone then needs no data of its parent.

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "metadata/global_state.h"
+#include "metadata/leader/sessions/acquisition_delays.h"
 
 namespace petal {
 
@@ -17,7 +18,11 @@ class SuccessorQueue {
   // loses its position unless it repeats the request.
   bool AdmitRequest(const pb::DiskRecord& disk, const std::string& gateway, Time now);
 
-  void ForgetDisk(DiskId disk) { waiters_.erase(disk); }
+  void ForgetDisk(DiskId disk) {
+    waiters_.erase(disk);
+    delays_.ForgetDisk(disk);
+  }
+  AcquisitionDelays& GetDelays() { return delays_; }
 
  private:
   struct Waiter {
@@ -27,6 +32,7 @@ class SuccessorQueue {
 
   // In the order of their first requests.
   std::map<DiskId, std::vector<Waiter>> waiters_;
+  AcquisitionDelays delays_;
 };
 
 }  // namespace petal
