@@ -38,8 +38,7 @@ std::optional<ProcessInfo> InspectProcess(uint32_t pid) {
 
 bool IsDirectNbdClient(const FileDescriptor& socket) {
   const std::optional<ProcessInfo> process = InspectProcess(DescribeClient(socket).pid());
-  // These two forward the requests of other clients. The kernel truncates a name to 15 bytes.
-  if (!process || process->name == "qemu-nbd" || process->name == "qemu-storage-da") return false;
+  if (!process || process->IsQemuProxy()) return false;
   // nbd-client passes its socket to the kernel.
   return process->IsQemu() || process->name == "nbd-client" || process->name == "fio";
 }

@@ -18,6 +18,8 @@ using ClientCallback = std::function<void(const std::string& disk_name,
 
 struct ProcessInfo {
   bool IsQemu() const { return name.starts_with("qemu") || name == "kvm"; }
+  // These two forward the requests of other clients. The kernel truncates a name to 15 bytes.
+  bool IsQemuProxy() const { return name == "qemu-nbd" || name == "qemu-storage-da"; }
 
   std::string name;
   // In clock ticks since the boot.

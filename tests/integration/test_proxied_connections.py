@@ -9,11 +9,13 @@ import os
 import signal
 import subprocess
 import time
+from urllib.parse import urlparse
 
+import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import TIMEOUT_SECONDS, get_release_binary, run_checked
+from local_cluster import TIMEOUT_SECONDS, get_release_binary, run_checked, wait_until
 from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
@@ -116,6 +118,55 @@ def test_qemu_without_reconnection_writes_after_other_clients(new_cluster, uri):
         finally:
             qemu.kill()
             qemu.wait(TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def run_reconnecting_qemu_nbd(cluster, uri):
+    """Yields the process and its URI."""
+    parts = urlparse(uri)
+    server = (f"server.type=inet,server.host={parts.hostname},server.port={parts.port}"
+              if parts.port else f"server.type=unix,server.path={get_socket_path(uri)}")
+    socket_path, pid_path = cluster.directory / "proxy.sock", cluster.directory / "proxy.pid"
+    with subprocess.Popen(
+            ["qemu-nbd", "--persistent", "--shared=2", "--socket", socket_path, "--pid-file",
+             pid_path, "--image-opts",
+             f"driver=nbd,{server},export={parts.path[1:]},reconnect-delay=630"]) as proxy:
+        try:
+            wait_until(pid_path.exists, "qemu-nbd listens")
+            yield proxy, f"nbd+unix:///?socket={socket_path}"
+        finally:
+            proxy.kill()
+
+
+@pytest.mark.parametrize("uri", ["unix", pytest.param("tcp", marks=mark_known_bug(
+    "over TCP, the gateway cannot tell a proxy that repeats writes from a VM"))], indirect=True)
+def test_write_that_qemu_nbd_repeats_follows_no_later_write(new_cluster, uri):
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with connect_raw(proxy_uri) as proxy_input, connect_nbd(uri) as handle:
+            proxy.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, proxy.pid, os.WSTOPPED)
+            proxy_input.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+            handle.pwrite(NEW_BLOCK, 0)
+            proxy.send_signal(signal.SIGCONT)
+            # The reply only shows that the proxy has finished the write.
+            assert len(receive_bytes(proxy_input, len(SUCCESS_REPLY))) == len(SUCCESS_REPLY)
+        with connect_nbd(proxy_uri) as handle:
+            check_promise(handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK,
+                          "the abandoned write has replaced the acknowledged one")
+            with pytest.raises(nbd.Error):
+                handle.zero(BLOCK_SIZE, 0)
+            handle.pwrite(NEW_BLOCK, BLOCK_SIZE)
+
+
+@pytest.mark.parametrize("uri", ["unix"], indirect=True)
+def test_qemu_nbd_gets_an_error_after_a_write_through_another_gateway(new_cluster, uri):
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
+        with connect_nbd(new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")) as other:
+            other.pwrite(NEW_BLOCK, 0)
+        with connect_nbd(proxy_uri) as handle:
+            with pytest.raises(nbd.Error):
+                handle.pwrite(OLD_BLOCK, 0)
+            assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
 @mark_known_bug("the gateway cannot tell the requests that QEMU forwards from its own")

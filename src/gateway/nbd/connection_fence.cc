@@ -65,10 +65,11 @@ ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const vo
     if (has_unsent_replies && write_hold_.HasRecentProgress()) return ScheduleRetry();
     group_->refused_write_ = request_;
     group_->refusal_time_ = loop_.GetEventTime();
+    confirmation_.reset();
     spdlog::warn(
-        "closing an NBD connection, because its write overlaps a request of another one; see "
+        "refusing a write of an NBD connection, because it overlaps a request of another one; see "
         "nbd_multi_conn");
-    return Result::kClosed;
+    return Result::kRefused;
   }
   if (!IsBehindConfirmation() && (is_write || !IsBehindRepeatedWrite())) {
     const Requester::State state = is_write ? ConfirmWrite() : Requester::State::kOpen;

@@ -19,8 +19,8 @@ class SavedConnectionFence;
 // own connection was open after that request had arrived.
 //
 // A proxy hides a close, so a client that is not *direct* is known to have been open only at its
-// negotiation. It is closed at a write that overlaps any later request of another connection, or
-// that would follow another gateway's ownership. Over TCP, its first write also supersedes all
+// negotiation. A write is refused if it overlaps any later request of another connection, or if
+// it would follow another gateway's ownership. Over TCP, its first write also supersedes all
 // older connections, none of which writes again. Of an answered block status query, only the bytes
 // that its reply describes count.
 class ConnectionFence final : public Requester {
@@ -37,7 +37,8 @@ class ConnectionFence final : public Requester {
   };
 
  public:
-  enum class Result { kAdmitted, kPending, kClosed };
+  // After kRefused, the write must fail or its connection must close.
+  enum class Result { kAdmitted, kPending, kRefused, kClosed };
   enum class RequestKind { kRead, kWrite, kQuery };
 
   // What the connections of one disk share.

@@ -51,6 +51,8 @@ class NbdNegotiation {
     Contexts contexts;
     // The received bytes, from the option that names the disk.
     std::string input;
+    // The timeouts of the negotiation count from this time. NbdServer sets it.
+    Time start_time;
   };
 
   // Returns whether the connection may enter the transmission phase on a disk.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/coverage.h"
+#include "client/saved_time.h"
 #include "gateway/nbd/nbd_transmission.h"
 #include "gateway/nbd/saved_stream.h"
 
@@ -32,7 +33,7 @@ class NbdServer::Connection final : public StreamHandler {
 
   void StartNegotiation(const NbdNegotiation::Handover* handover = nullptr) {
     if (stream_ == nullptr) return;
-    CreateNegotiation();
+    CreateNegotiation(handover != nullptr ? handover->start_time : server_.loop_.GetTime());
     if (handover != nullptr) {
       negotiation_->ContinueAfterHandover(*handover);
     } else {
@@ -58,6 +59,7 @@ class NbdServer::Connection final : public StreamHandler {
       transmission_->SaveState(*saved.mutable_transmission(), stream->GetHandlerInput());
     } else {
       negotiation_->SaveState(*saved.mutable_negotiation());
+      saved.mutable_negotiation()->set_start_time(SaveTime(negotiation_start_));
       if (own_directory_ != nullptr) {
         const std::vector<std::string> names = own_directory_->ListDisks();
         if (names.empty()) return gateway.mutable_nbd_connections()->RemoveLast();
@@ -69,7 +71,9 @@ class NbdServer::Connection final : public StreamHandler {
 
   void RestoreState(const pb::SavedNbdConnection& saved) {
     if (saved.has_negotiation()) {
-      CreateNegotiation();
+      CreateNegotiation(saved.negotiation().has_start_time()
+                            ? RestoreTime(saved.negotiation().start_time())
+                            : server_.loop_.GetTime());
       return negotiation_->RestoreState(saved.negotiation());
     }
     const pb::SavedNbdTransmission& state = saved.transmission();
@@ -143,8 +147,7 @@ class NbdServer::Connection final : public StreamHandler {
           stream_->SetReadingPaused(true);  // Until OnDrained.
           break;
         }
-        server_.on_handover_(*stream_, negotiation_->CreateHandover(data.subspan(length)));
-        Close();
+        ChangeThread(data.subspan(length));
         break;
       case NbdNegotiation::State::kAwaitingOwnership:
         PollOwnership();
@@ -181,13 +184,21 @@ class NbdServer::Connection final : public StreamHandler {
   }
 
  private:
-  void CreateNegotiation() {
+  void ChangeThread(ByteSpan input) {
+    NbdNegotiation::Handover handover = negotiation_->CreateHandover(input);
+    handover.start_time = negotiation_start_;
+    server_.on_handover_(*stream_, std::move(handover));
+    Close();
+  }
+
+  void CreateNegotiation(Time start_time) {
     const NbdLimits& limits = server_.resources_.limits;
     DiskDirectory& directory = own_directory_ ? *own_directory_ : *server_.directory_;
     negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
-    timer_.Start(limits.negotiation_timeout, [this] { Close(); });
-    ownership_deadline_ = server_.loop_.GetTime() + limits.ownership_timeout;
+    negotiation_start_ = start_time;
+    const Duration remaining = start_time + limits.negotiation_timeout - server_.loop_.GetTime();
+    timer_.Start(std::max(remaining, Duration::zero()), [this] { Close(); });
   }
 
   void ReportClient(bool is_connected) const {
@@ -204,7 +215,8 @@ class NbdServer::Connection final : public StreamHandler {
 
   // Offers the unconsumed option to the negotiation again.
   void PollOwnership() {
-    if (server_.loop_.GetTime() >= ownership_deadline_) negotiation_->StopAwaitingOwnership();
+    if (server_.loop_.GetTime() >= negotiation_start_ + server_.resources_.limits.ownership_timeout)
+      negotiation_->StopAwaitingOwnership();
     stream_->SetReadingPaused(true);
     poll_timer_.Start(kOwnershipPollInterval, [this] { stream_->SetReadingPaused(false); });
   }
@@ -214,7 +226,8 @@ class NbdServer::Connection final : public StreamHandler {
     poll_timer_.Cancel();
     if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
     const std::optional<ProcessInfo> process = InspectProcess(client_.pid());
-    features.repeats_requests = process && process->IsQemu();
+    features.is_reconnecting_proxy = !features.is_direct && process && process->IsQemuProxy();
+    features.repeats_requests = process && process->IsQemu() && !features.is_reconnecting_proxy;
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -241,7 +254,7 @@ class NbdServer::Connection final : public StreamHandler {
   // The negotiation timeout, or the removal.
   Timer timer_;
   Timer poll_timer_{server_.loop_};
-  Time ownership_deadline_;
+  Time negotiation_start_;
   pb::ConnectedClient client_;
   std::optional<NbdNegotiation> negotiation_;
   std::optional<NbdTransmission> transmission_;

@@ -57,6 +57,7 @@ size_t NbdTransmission::Consume(ByteSpan data) {
       break;
     }
     step = current_request_ == nullptr ? ReadHeader(input) : AdvanceCurrentRequest(input);
+    if (step == Step::kRefused) step = Step::kProgress;
   }
   UpdateUsage();
   if (is_blocked_ != (step == Step::kBlocked)) {
@@ -238,6 +239,14 @@ NbdTransmission::Step NbdTransmission::PassFence() {
   const ConnectionFence::Result result = fence_.AdmitRequest(
       GetRequestKind(current_request_->header.command), receiving_operation_, has_unsent_replies);
   if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
+  if (result == ConnectionFence::Result::kRefused) {
+    if (!features_.is_reconnecting_proxy) return Step::kFatal;
+    current_request_->error = Error::kIo;
+    current_request_->unassigned_length = 0;
+    ReleaseOperation(*std::exchange(receiving_operation_, nullptr));
+    write_hold_.RecordSubmission(0);
+    return Step::kRefused;
+  }
   return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }
 
@@ -355,11 +364,11 @@ void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& sta
   if (absl::IsCancelled(status) && stream_ != nullptr) {
     if (!features_.is_direct) {
       spdlog::warn(
-          "closing an NBD connection to disk {}, because its write would follow a request of "
+          "refusing a write of an NBD connection to disk {}, because it would follow a request of "
           "another client; see nbd_multi_conn",
           disk_->GetName());
     }
-    on_finished_();
+    if (!features_.is_reconnecting_proxy) on_finished_();
   }
   if (features_.repeats_requests && stream_ != nullptr && !status.ok() &&
       status == MakeTakeoverError()) {

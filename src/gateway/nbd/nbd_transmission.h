@@ -53,14 +53,14 @@ class NbdTransmission {
   void ResumeRestoredRequests();
 
  private:
-  enum class Step { kProgress, kNeedsInput, kBlocked, kFatal };
+  enum class Step { kProgress, kRefused, kNeedsInput, kBlocked, kFatal };
 
   // Each of these advances `input` past the bytes that it consumes.
   Step ReadHeader(ByteSpan& input);
   Step AdvanceCurrentRequest(ByteSpan& input);
   Step ReceivePayload(ByteSpan& input);
   Step SubmitNextOperation();
-  // Returns kProgress once the current request may be submitted.
+  // Returns kProgress once the current request may be submitted, and kRefused if it has failed.
   Step PassFence();
 
   // Returns null if a limit is reached.

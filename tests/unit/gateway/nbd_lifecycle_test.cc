@@ -13,6 +13,17 @@ using nbd::Command;
 using nbd::Error;
 using NbdLifecycleTest = RawClientFixture;
 
+TEST_F(NbdLifecycleTest, NegotiationTimeoutContinuesOnAnotherThread) {
+  RestartServer({.negotiation_timeout = 1h});
+  const NbdNegotiation::Handover handover{.start_time = loop->GetTime() - 1h + 20ms};
+  address = "unix:" + directory.GetPath("other-thread.sock");
+  const auto accept_stream = [&](std::unique_ptr<Stream> stream) {
+    server->AddConnection(std::move(stream), &handover);
+  };
+  const auto other_listener = network.Listen(address, accept_stream).value();
+  WaitUntilClosed(OpenStream());
+}
+
 TEST_F(NbdLifecycleTest, HoldsNegotiationsUntilStarted) {
   server.emplace(*loop, NbdLimits{.negotiation_timeout = 1ms});
   RecordingStream& client = OpenStream();
