@@ -13,3 +13,4 @@ Waiting would break P4, U1 and the cases that `docs/promises.md` lists as needin
 **Cost.** W61 remains until a second reachable storage server is upgraded.
 
 **Test.** `AdoptionDuringUpgradeTest.TakeoverDoesNotWaitForTheirCopy`. Below feature level 4, `AdoptedWriteTest` and `AdoptionWithTwoServersTest` upgrade their storage servers, because only those cause a wait.
+`OneUpgradedServerCopiesIt` covers mixed servers, and `KnownBugDamageLosesAWriteThatNoOlderServerCopies` is the expected failure of the cost.

@@ -187,6 +187,8 @@ class FullDeviceOverwriteTest : public MirrorScenario {
     ASSERT_OK(WaitForState(*left_, "offline"));
   }
 
+  uint64_t CountKeptBlocks() { return left_->GetStores().front()->GetKeptBlockCount({1, 0}); }
+
   // Takes space as repair does.
   void FillStores(uint64_t percentage) {
     constexpr SegmentId kFiller{.disk = 1000};
@@ -260,28 +262,35 @@ INSTANTIATE_TEST_SUITE_P(Levels, RevertedTrimLevelTest,
 
 TEST_P(RevertedTrimLevelTest, SyncRevertsATrimOfMoreThanTheFreeSpace) {
   ASSERT_NO_FATAL_FAILURE(FillStores(85));
+  const auto usage = left_->GetStores().front()->GetUsage();
+  ASSERT_LT(usage.capacity_bytes - usage.used_bytes, kDiskSize);
   // The sync runs out of space before it reaches the last block of each segment.
   for (const uint64_t end : {kDiskSize - kStripeSize, kDiskSize})
     CorruptBlock(*right_, /*write=*/1, end - kBlockSize);
   ASSERT_NO_FATAL_FAILURE(AbandonTrim());
   ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize}));
+  const uint64_t kept_count = CountKeptBlocks();
+  ASSERT_EQ(kept_count, kDiskSize / 2 / kBlockSize);
   left_->Start();
-  ASSERT_OK(WaitForState(*left_, "current"));
-  // At a later level, each install frees the space that the next one needs.
+  ASSERT_TRUE(simulation_.RunUntil([&] { return CountKeptBlocks() < kept_count; }, 60s));
+  ASSERT_FALSE(GetProgress(*left_).IsComplete());
   if (GetParam() == kFeatureLevelV06) {
     EXPECT_TRUE(HasReached("repair.source_needs_replaced_block"));
     EXPECT_TRUE(HasReached("repair.abandoned_blocks_released"));
+  } else {
+    // Each install frees only the blocks whose data it has stored again.
+    const uint64_t installed_count = left_->GetStores().front()->GetUsedBytes({1, 0}) / kBlockSize;
+    EXPECT_GT(CountKeptBlocks(), 0);
+    EXPECT_GE(CountKeptBlocks() + installed_count, kept_count);
   }
+  ASSERT_OK(WaitForState(*left_, "current"));
+  EXPECT_TRUE(HasReached("blockstore.replaced_block_found"));
   ASSERT_OK(ReadDisk());
-  right_->Kill();
-  ASSERT_OK(ReadDisk());
+  ASSERT_OK(ReadEachCopy());
 }
 
 class RevertedTrimTest : public FullDeviceOverwriteTest,
-                         public testing::WithParamInterface<uint64_t> {
- protected:
-  uint64_t CountKeptBlocks() { return left_->GetStores().front()->GetKeptBlockCount({1, 0}); }
-};
+                         public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(RevertedTrimTest, DamageOfTheSourceDuringTheSyncLosesNoBlock) {
   ASSERT_NO_FATAL_FAILURE(FillStores(/*percentage=*/GetParam()));

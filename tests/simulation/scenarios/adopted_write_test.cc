@@ -26,11 +26,20 @@ class AdoptionScenario : public MirrorScenario {
   // The other nodes keep the feature level low.
   void UpgradeStorageServers() {
     for (StorageNode& node : cluster_.GetStorageNodes()) {
-      if (node.GetMaxFeatureLevel() == kMaxFeatureLevel) continue;
-      node.Kill();
-      node.SetMaxFeatureLevel(kMaxFeatureLevel);
-      node.Start();
+      if (node.GetMaxFeatureLevel() != kMaxFeatureLevel) UpgradeServer(node);
     }
+  }
+
+  static void UpgradeServer(StorageNode& node) {
+    node.Kill();
+    node.SetMaxFeatureLevel(kMaxFeatureLevel);
+    node.Start();
+  }
+
+  void TearDown() override {
+    MirrorScenario::TearDown();
+    EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().feature_level(),
+              cluster_.GetConfig().cluster.max_feature_level);
   }
 
   // The write reaches only `left_`, and then the owner fails.
@@ -150,6 +159,19 @@ TEST_P(AdoptedWriteTest, GenerationWithoutAnOwnerHasASecondCopy) {
   DamageSurvivorAndReadBlock();
 }
 
+TEST_P(AdoptedWriteTest, RestartedOwnerServesItWithASecondCopy) {
+  GetGateway(0).SetProvesExits(true);
+  ASSERT_NO_FATAL_FAILURE(WriteToSurvivor());
+  for (StorageNode* node : absent_) node->Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(RunRequest(kRead, 100ms));
+  CorruptBlock(*left_, /*write=*/2, kOffset);
+  for (StorageNode* node : absent_) node->Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(RunRequest(kRead));
+}
+
 TEST_P(AdoptedWriteTest, DamageBeforeTheCopyWaitsForTheOlderBlock) {
   ASSERT_NO_FATAL_FAILURE(StartTakeover());
   ASSERT_OK(cluster_.WaitForMark("metadata.tail_member"));
@@ -235,6 +257,32 @@ TEST_F(AdoptionDuringUpgradeTest, TakeoverDoesNotWaitForTheirCopy) {
   // Unlike those of 0.6.0, simulated servers accept the copy.
   BlockServersAndRelaysFromSurvivor();
   ASSERT_OK(ReadAfterTakeover());
+}
+
+TEST_F(AdoptionDuringUpgradeTest, OneUpgradedServerCopiesIt) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_) UpgradeServer(node);
+  }
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_NO_FATAL_FAILURE(StartTakeover());
+  BlockServersAndRelaysFromSurvivor();
+  ASSERT_OK(cluster_.WaitForMark("metadata.tail_waits"));
+  network_.Heal();
+  ASSERT_OK(ReadAfterTakeover());
+  DamageSurvivorAndReadBlock();
+}
+
+TEST_F(AdoptionDuringUpgradeTest, KnownBugDamageLosesAWriteThatNoOlderServerCopies) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  ASSERT_NO_FATAL_FAILURE(StartTakeover());
+  BlockServersAndRelaysFromSurvivor();
+  ASSERT_OK(ReadAfterTakeover());
+  CorruptBlock(*left_, /*write=*/2, kOffset);
+  network_.Heal();
+  for (StorageNode* node : absent_) node->Start();
+  simulation_.RunFor(70s);
+  const Status status = ReadBlock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
 }
 
 // The parameter is the feature level.

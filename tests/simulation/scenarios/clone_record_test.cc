@@ -238,8 +238,16 @@ TEST_F(CloneRecordTest, ResumedFlattenRepeatsTheFillsThatOnlyTheSurvivorHas) {
   StartFlatten();
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return survivor.GetUsedBytes(segment) > kBlockSize; }, 30s));
-  CrashWithWritesOnOneReplica(*homes_[1], *homes_[1], [] {});
+  uint64_t absent_bytes = 0;
+  CrashWithWritesOnOneReplica(*homes_[1], *homes_[1], [&] {
+    // CrashWithWritesOnOneReplica kills the server 10 ms later.
+    simulation_.Schedule(
+        10ms - 1ns, [&] { absent_bytes = homes_[1]->GetStores().front()->GetUsedBytes(segment); });
+  });
   ASSERT_GT(survivor.GetUsedBytes(segment), kBlockSize);
+  // The absent server has none of the fills, and the flatten has not ended.
+  ASSERT_EQ(absent_bytes, kBlockSize);
+  ASSERT_FALSE(ShowDisk().parent().empty());
   ASSERT_OK(WaitForFlatten());
   uint64_t spare_bytes = 0;
   for (const StorageNode& node : cluster_.GetStorageNodes()) {
