@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <array>
 #include <string>
@@ -308,6 +310,38 @@ TEST_P(DoubleLossTest, SiteStartsWithoutOneServerAfterAPowerLoss) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachHome, DoubleLossTest, ::testing::Range<size_t>(0, 3));
+
+// homes_[2] pauses, and is bypassed for a write of every block.
+class PausedThirdHomeTest : public ThreeCopyTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ThreeCopyTest::SetUp());
+    homes_[2]->Pause();
+    ASSERT_OK(WriteDisk());
+    ASSERT_EQ(GetState(*homes_[2]), "offline");
+    homes_[2]->Start();
+  }
+
+  void PowerOffOtherHomes() {
+    for (StorageNode* node : {homes_[0], homes_[1]}) node->PowerOff();
+  }
+};
+
+TEST_F(PausedThirdHomeTest, OtherHomesAreDestroyedAfterItHasCaughtUp) {
+  ASSERT_OK(WaitForState(*homes_[2], "current"));
+  ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  PowerOffOtherHomes();
+  ASSERT_OK(ReadDisk());
+}
+
+// The write has only two copies, so it would be lost with both homes.
+TEST_F(PausedThirdHomeTest, KnownBugWriteOfThePauseNeedsOneOfTheOtherHomes) {
+  PowerOffOtherHomes();
+  const Status status = RunRequest(kReadFirstBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  homes_[0]->Start();
+  ASSERT_OK(ReadDisk());
+}
 
 class ThreeRackTest : public ThreeCopyTest {
  protected:

@@ -32,10 +32,31 @@ void RestartFromImages(Run& run, const StorageImages& images) {
   run.RunForRandomDuration();
 }
 
+// A sole metadata server awaits even an expelled server after a power loss; see
+// ExpelledWitnessTest.
+Status RemoveLostServers(Run& run) {
+  if (run.faults.ListMetadataNodes().size() != 1 ||
+      run.faults.ListStorageNodes().size() == run.cluster.GetStorageNodes().size()) {
+    return absl::OkStatus();
+  }
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
+  for (const pb::ServerInfo& server : listing.servers()) {
+    if (std::ranges::count(run.faults.ListStorageNodes(), server.name(), &StorageNode::GetName) !=
+        0)
+      continue;
+    RecordFault("removal of a lost server", server.name());
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("remove_server", "name: '" + server.name() + "'").status());
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 // P6 without any witness: one old image beside intact members.
 Status RunImageAfterPowerLoss(Run& run) {
+  PETAL_RETURN_IF_ERROR(RemoveLostServers(run));
   StorageNode& node = run.faults.DrawStorageNode();
   PETAL_ASSIGN_OR_RETURN(const StorageImages images, SaveUnrecordedImages(run, {&node}));
   RecordFault("old image after a power loss of all nodes", node.GetName());

@@ -68,12 +68,8 @@ Task<> RunTrustingOperator(Run& run) {
     }
     const std::set<std::string> earlier_members =
         std::exchange(waiting_members, ListUnprovenMembers(run, response->status()));
-    // A server that an earlier episode has lost may be the only witness of a sole member.
-    const bool lacks_witness =
-        run.faults.ListMetadataNodes().size() == 1 &&
-        response->status().up_server_count() < response->status().server_count();
-    const bool trusts_members = (run.allows_trust || lacks_witness) && !waiting_members.empty() &&
-                                waiting_members == earlier_members;
+    const bool trusts_members =
+        run.allows_trust && !waiting_members.empty() && waiting_members == earlier_members;
     const bool is_upgraded = response->status().feature_level() >= kFeatureLevelV06;
     if (trusts_members) {
       // An upgrade restarts the gateways, and so cannot finish before the state is proven.
