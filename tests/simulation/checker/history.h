@@ -37,6 +37,7 @@ class History {
 
   // Permits an error that only some faults justify: DataLoss, or one of the two for lack of space.
   void AllowError(StatusCode code) { allowed_errors_.insert(code); }
+  void ForbidError(StatusCode code) { allowed_errors_.erase(code); }
 
   // A session is one Disk object. `export_name` is "DISK" or "DISK@SNAPSHOT".
   SessionId OpenSession(const std::string& gateway, const std::string& export_name);

@@ -46,6 +46,10 @@ class GatewayNode final : public SimulatedNode {
 
   // Replaces the running client by a successor, shortly, unless it has no state to pass on.
   void StartHandover() { instance_->tasks.Spawn(HandOver()); }
+  // Returns whether the process runs, and neither has a handover in progress nor repeats them.
+  bool CanStartHandover() {
+    return IsReady() && !GetProcess().IsPaused() && instance_->tasks.GetTaskCount() == 0;
+  }
 
   SimulatedWatermarkStore& GetWatermarkStore() { return *watermarks_; }
 

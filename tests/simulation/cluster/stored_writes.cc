@@ -23,4 +23,12 @@ StatusOr<std::vector<RequestId>> ReadStoredWrites(Simulation& simulation, const 
   return result->value_or(absl::DeadlineExceededError("the store did not answer a read in 30 s"));
 }
 
+void CorruptStoredWrite(SimulatedDrive& drive, RequestId write, uint64_t offset) {
+  DriveBlock expected;
+  FillWritePattern(write, offset, expected);
+  for (const auto& [index, block] : drive.CopyImage()) {
+    if (*block == expected) drive.FlipBit(index * kBlockSize);
+  }
+}
+
 }  // namespace petal

@@ -4,6 +4,7 @@
 
 #include "blockstore/block_store.h"
 #include "simulation/checker/write_pattern.h"
+#include "simulation/environment/simulated_drive.h"
 #include "simulation/environment/simulation.h"
 
 namespace petal {
@@ -13,5 +14,9 @@ namespace petal {
 StatusOr<std::vector<RequestId>> ReadStoredWrites(Simulation& simulation, const BlockStore& store,
                                                   SegmentId segment, Layer layer,
                                                   BlockRange blocks);
+
+// Flips a bit in each block of `drive` that holds what request `write` wrote at the disk's
+// `offset`.
+void CorruptStoredWrite(SimulatedDrive& drive, RequestId write, uint64_t offset);
 
 }  // namespace petal

@@ -1,5 +1,7 @@
 #include "simulation/scenarios/mirror_scenario.h"
 
+#include "simulation/cluster/stored_writes.h"
+
 namespace petal {
 
 void MirrorScenario::SetUp() {
@@ -52,12 +54,7 @@ const ReplicaProgress& MirrorScenario::GetProgress(const StorageNode& node) {
 }
 
 void MirrorScenario::CorruptBlock(const StorageNode& node, RequestId write, uint64_t offset) {
-  DriveBlock expected;
-  FillWritePattern(write, offset, expected);
-  SimulatedDrive& drive = *node.GetDrives().front();
-  for (const auto& [index, block] : drive.CopyImage()) {
-    if (*block == expected) drive.FlipBit(index * kBlockSize);
-  }
+  CorruptStoredWrite(*node.GetDrives().front(), write, offset);
 }
 
 Status MirrorScenario::TakeOffline(StorageNode& node) {

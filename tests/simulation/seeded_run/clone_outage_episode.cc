@@ -32,7 +32,6 @@ class CloneOutage {
   // No step must finish, because the parent or a block may be unavailable.
   void RunRandomSteps(double flatten_probability);
   void SlowDownDrives();
-  StatusOr<std::vector<StorageNode*>> ListHomes();
 
   Run& run_;
   Random& random_;
@@ -41,11 +40,9 @@ class CloneOutage {
 };
 
 Status CloneOutage::CreateDisk(const std::string& name, const std::string& fields) {
-  const std::string common =
-      fmt::format("name: '{}' copy_count: {} ", name, run_.admin_workload.DrawCopyCount());
-  PETAL_RETURN_IF_ERROR(run_.cluster.CallAdmin("create_disk", common + fields).status());
-  return run_.cluster.CallAdmin("attach_disk", FormatAttachmentFields(name, gateway_.GetName()))
-      .status();
+  return CreateAttachedDisk(
+      run_, name, gateway_,
+      fmt::format("copy_count: {} {}", run_.admin_workload.DrawCopyCount(), fields));
 }
 
 Status CloneOutage::CreateSnapshot(const std::string& disk, Duration timeout) {
@@ -103,21 +100,11 @@ void CloneOutage::RunRandomSteps(double flatten_probability) {
   run_.simulation.RunFor(random_.DrawDuration(0s, 1s));
 }
 
-StatusOr<std::vector<StorageNode*>> CloneOutage::ListHomes() {
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse details,
-                         run_.cluster.CallAdmin("show_disk", "name: 'sparse-clone'"));
-  std::vector<StorageNode*> homes;
-  for (const pb::ReplicaInfo& replica : details.disks(0).segments(0).replicas()) {
-    homes.push_back(&*std::ranges::find(run_.cluster.GetStorageNodes(), replica.server(),
-                                        &StorageNode::GetName));
-  }
-  return homes;
-}
-
 // All homes but one fail, perhaps with an abandoned write. Then the last one fails, and they merge.
 Status CloneOutage::FlattenAmongFailures() {
   RunRandomSteps(/*flatten_probability=*/0);
-  PETAL_ASSIGN_OR_RETURN(std::vector<StorageNode*> absent_nodes, ListHomes());
+  PETAL_ASSIGN_OR_RETURN(const auto servers, ListSegmentServers(run_, "sparse-clone"));
+  std::vector<StorageNode*> absent_nodes = servers.front();
   StorageNode& survivor = *random_.DrawElement(absent_nodes);
   std::erase(absent_nodes, &survivor);
   SimulatedNetwork& network = run_.simulation.GetNetwork();
@@ -146,13 +133,7 @@ Status CloneOutage::FlattenAmongFailures() {
   RunRandomSteps(/*flatten_probability=*/1);
   PETAL_RETURN_IF_ERROR(run_.Stabilize());
   // The flatten continues by itself.
-  const Duration deadline = run_.simulation.GetElapsedTime() + SimulatedCluster::kRequestTimeout;
-  for (; run_.simulation.GetElapsedTime() < deadline; run_.simulation.RunFor(100ms)) {
-    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse details,
-                           run_.cluster.CallAdmin("show_disk", "name: 'sparse-clone'"));
-    if (details.disks(0).parent().empty()) return absl::OkStatus();
-  }
-  return absl::DeadlineExceededError("the flatten did not finish after healing");
+  return WaitForFlatten(run_, "sparse-clone");
 }
 
 }  // namespace

@@ -12,6 +12,46 @@ GatewayNode& GetGateway(Run& run, const pb::DiskInfo& disk) {
                             &GatewayNode::GetName);
 }
 
+Status CreateAttachedDisk(Run& run, const std::string& name, const GatewayNode& gateway,
+                          const std::string& fields) {
+  PETAL_RETURN_IF_ERROR(
+      run.cluster.CallAdmin("create_disk", fmt::format("name: '{}' {}", name, fields)).status());
+  return run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(name, gateway.GetName()))
+      .status();
+}
+
+StatusOr<std::vector<std::vector<StorageNode*>>> ListSegmentServers(Run& run,
+                                                                    const std::string& name) {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse details,
+                         run.cluster.CallAdmin("show_disk", fmt::format("name: '{}'", name)));
+  std::vector<std::vector<StorageNode*>> servers;
+  for (const pb::SegmentInfo& segment : details.disks(0).segments()) {
+    servers.emplace_back();
+    for (const pb::ReplicaInfo& replica : segment.replicas()) {
+      servers.back().push_back(&*std::ranges::find(run.cluster.GetStorageNodes(), replica.server(),
+                                                   &StorageNode::GetName));
+    }
+  }
+  return servers;
+}
+
+void SetRepairLatency(Run& run, Duration latency) {
+  for (const StorageNode& source : run.cluster.GetStorageNodes()) {
+    for (const StorageNode& target : run.cluster.GetStorageNodes())
+      run.simulation.GetNetwork().SetLinkLatency(source.GetName(), target.GetName(), latency);
+  }
+}
+
+Status WaitForFlatten(Run& run, const std::string& name) {
+  const Duration deadline = run.simulation.GetElapsedTime() + SimulatedCluster::kRequestTimeout;
+  for (; run.simulation.GetElapsedTime() < deadline; run.simulation.RunFor(100ms)) {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse details,
+                           run.cluster.CallAdmin("show_disk", fmt::format("name: '{}'", name)));
+    if (details.disks(0).parent().empty()) return absl::OkStatus();
+  }
+  return absl::DeadlineExceededError(fmt::format("the flatten of {} did not finish", name));
+}
+
 Status ChangeRanges(Run& run, const pb::DiskInfo& disk) {
   GatewayNode& gateway = GetGateway(run, disk);
   for (uint64_t count = run.random.DrawBetween(1, 8); count > 0; --count) {
@@ -46,6 +86,13 @@ StatusOr<pb::AdminResponse> ListAttachedDisks(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_RETURN_IF_ERROR(run.AttachEverything());
   return run.cluster.CallAdmin("list_disks");
+}
+
+StatusOr<size_t> CountUsableServers(Run& run) {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
+  return std::ranges::count_if(listing.servers(), [](const pb::ServerInfo& server) {
+    return std::ranges::count(server.devices(), "up", &pb::DeviceInfo::state) != 0;
+  });
 }
 
 bool LacksSpace(const Run& run, const Status& status) {

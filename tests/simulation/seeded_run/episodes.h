@@ -29,6 +29,7 @@ Status RunTakeover(Run& run);
 Status RunPartitionedOwner(Run& run);
 Status RunRevokedOwner(Run& run);
 Status RunSlowSnapshotCut(Run& run);
+Status RunHandovers(Run& run);
 
 // In repair_episodes.cc.
 Status RunInterruptedSync(Run& run);
@@ -47,6 +48,8 @@ Status RunOutageDuringMigration(Run& run);
 Status RunAddServer(Run& run);
 Status RunDrainServer(Run& run);
 Status RunExpulsion(Run& run);
+// At most once in a run.
+Status RunReturnDuringRemirroring(Run& run);
 
 // In device_episodes.cc.
 Status RunDeviceReplacement(Run& run);
@@ -78,6 +81,12 @@ Status RunFlatten(Run& run);
 
 // In clone_outage_episode.cc. At most once in a run.
 Status RunCloneOutage(Run& run);
+
+// In stalled_parent_episode.cc. At most once in a run.
+Status RunStalledParent(Run& run);
+
+// In resumed_request_episode.cc. At most once in a run.
+Status RunResumedRequest(Run& run);
 
 // In backup_episodes.cc.
 Status RunBackupAndRestore(Run& run);

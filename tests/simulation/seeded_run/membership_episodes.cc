@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulation/seeded_run/disk_steps.h"
 #include "simulation/seeded_run/episodes.h"
 
 namespace petal {
@@ -22,14 +23,6 @@ Status WaitForServerState(Run& run, const std::string& name, const std::string& 
     }
   }
   return absl::DeadlineExceededError(name + " did not reach the state " + state);
-}
-
-// The servers with a device that is up and not drained.
-StatusOr<size_t> CountUsableServers(Run& run) {
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
-  return std::ranges::count_if(listing.servers(), [](const pb::ServerInfo& server) {
-    return std::ranges::count(server.devices(), "up", &pb::DeviceInfo::state) != 0;
-  });
 }
 
 // The leader drains a device with many damaged blocks, which can leave too few servers for a
@@ -56,6 +49,29 @@ Status RunEarlyEvacuation(Run& run) {
   run.StartLoad();
   if (run.random.DrawChance(0.5)) node.Start();
   run.RunRandomFaults(run.random.DrawBelow(10));
+  return absl::OkStatus();
+}
+
+// T1: for `duration`, no segment of the three-copy disk `name` has current replicas on fewer than
+// two servers other than `failed_node`.
+Status MonitorOtherCopies(Run& run, const std::string& name, const StorageNode& failed_node,
+                          Duration duration) {
+  const Duration end_time = run.simulation.GetElapsedTime() + duration;
+  for (; run.simulation.GetElapsedTime() < end_time; run.simulation.RunFor(50ms)) {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse details,
+                           run.cluster.CallAdmin("show_disk", fmt::format("name: '{}'", name)));
+    for (const pb::SegmentInfo& segment : details.disks(0).segments()) {
+      std::set<std::string> servers;
+      for (const pb::ReplicaInfo& replica : segment.replicas()) {
+        if (replica.state() == "current") servers.insert(replica.server());
+      }
+      servers.erase(failed_node.GetName());
+      if (servers.size() >= 2) continue;
+      return absl::InternalError(fmt::format("T1: only {} has failed, but {} has the segment {}",
+                                             failed_node.GetName(), name,
+                                             segment.ShortDebugString()));
+    }
+  }
   return absl::OkStatus();
 }
 
@@ -135,6 +151,31 @@ Status RunExpulsion(Run& run) {
   run.StartLoad();
   PETAL_RETURN_IF_ERROR(run.CheckProgress());
   run.RunRandomFaults(run.random.DrawBelow(10));
+  return absl::OkStatus();
+}
+
+Status RunReturnDuringRemirroring(Run& run) {
+  constexpr char kName[] = "remirrored";
+  constexpr uint64_t kSize = 2 * kMiB;
+  PETAL_ASSIGN_OR_RETURN(const size_t server_count, CountUsableServers(run));
+  if (server_count <= run.config.GetMaxCopyCount()) return absl::OkStatus();
+  GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
+  PETAL_RETURN_IF_ERROR(
+      CreateAttachedDisk(run, kName, gateway,
+                         fmt::format("size_bytes: {} copy_count: 3 slot_count: {}", kSize,
+                                     run.random.DrawOneOf({4, 4, 6}))));
+  PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(gateway, kName, {RequestKind::kWrite, 0, kSize}));
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  PETAL_ASSIGN_OR_RETURN(const auto servers, ListSegmentServers(run, kName));
+  StorageNode& node = *run.random.DrawElement(run.random.DrawElement(servers));
+  RecordFault("return during re-mirroring", node.GetName());
+  run.faults.Crash(node);
+  SetRepairLatency(run, 50ms);
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitForMark("metadata.move_slots", 130s));
+  run.simulation.RunFor(run.random.DrawDuration(0ms, 300ms));
+  node.Start();
+  PETAL_RETURN_IF_ERROR(MonitorOtherCopies(run, kName, node, 5s));
+  SetRepairLatency(run, run.config.network.min_latency);
   return absl::OkStatus();
 }
 

@@ -140,4 +140,17 @@ Status RunSlowSnapshotCut(Run& run) {
   return run.cluster.CallAdmin("delete_snapshot", fields).status();
 }
 
+Status RunHandovers(Run& run) {
+  for (uint64_t count = run.random.DrawBetween(2, 8); count > 0; --count) {
+    run.StartLoad();
+    run.faults.InjectOrEndFault(/*may_crash=*/true);
+    for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) {
+      if (gateway.CanStartHandover()) gateway.StartHandover();
+    }
+    run.io_workload.StartDenseWrites();
+    run.RunForRandomDuration();
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace petal

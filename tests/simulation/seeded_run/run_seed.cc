@@ -92,6 +92,26 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"power loss without one server", RunPowerLossWithoutOneServer},
 });
 
+void RecordEpisode(const Episode& episode) {
+  spdlog::info("episode: {}", episode.name);
+  MarkCovered((std::string("episode: ") + episode.name).c_str());
+}
+
+// These need an exact order of faults, which the overlapping faults almost never draw.
+Status RunRareRace(Run& run) {
+  std::vector<Episode> episodes = {{"stalled parent", RunStalledParent},
+                                   {"resumed request", RunResumedRequest},
+                                   {"handovers", RunHandovers}};
+  if (run.config.three_copy_probability > 0)
+    episodes.push_back({"return during re-mirroring", RunReturnDuringRemirroring});
+  const Episode& episode = run.random.DrawElement(episodes);
+  RecordEpisode(episode);
+  run.io_workload.Stop();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_RETURN_IF_ERROR(episode.function(run));
+  return run.CompareCopies();
+}
+
 std::vector<Episode> DrawEpisodes(Run& run) {
   const std::vector<Episode> swarm = DrawSwarm(run.random, kEpisodes);
   std::vector<Episode> episodes = {{"create disks", CreateDisks}};
@@ -122,6 +142,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
     episodes.push_back({"verify copies", VerifyCopies});
     if (!run.config.has_small_drives) {
       episodes.push_back({"clone outage", RunCloneOutage});
+      episodes.push_back({"rare race", RunRareRace});
       episodes.push_back({"layered repairs", RunLayeredRepairs});
     }
   }
@@ -141,8 +162,7 @@ std::string RunEpisodes(Run& run) {
   TaskScope operator_task;
   operator_task.Spawn(RunTrustingOperator(run));
   for (const Episode& episode : DrawEpisodes(run)) {
-    spdlog::info("episode: {}", episode.name);
-    MarkCovered((std::string("episode: ") + episode.name).c_str());
+    RecordEpisode(episode);
     run.has_single_fault = false;
     run.admin_workload.SetThreeCopyProbability(run.config.three_copy_probability);
     const Status status = episode.function(run);
