@@ -2,12 +2,14 @@
 
 import pytest
 
-from local_cluster import (MAX_FEATURE_LEVEL, MIB, PETAL_BINARY, get_release_binary, run_checked,
-                           run_process, wait_until)
+from local_cluster import (MAX_FEATURE_LEVEL, MIB, PETAL_BINARY, LocalCluster, get_release_binary,
+                           run_checked, run_process, wait_until)
 from nbd_io import connect_nbd, has_pattern, write_pattern
 from test_metadata_recovery import METADATA_NODES, destroy_metadata, get_recover_arguments
 from test_rolling_upgrade import GATEWAYS, METADATA, STORAGE, MixedCluster
 from verified_load import DISK_SIZE
+
+SETTING_KEYS = ("id", "parent", "limits")
 
 
 def find_leader(cluster):
@@ -37,30 +39,81 @@ def describe_disks(cluster):
     disks = [cluster.run_json("disk", "show", disk["name"])
              for disk in cluster.run_json("disk", "list")]
     return {disk["name"]: (disk["size_bytes"], disk["attachments"],
-                           [snapshot["name"] for snapshot in disk["snapshots"]]) for disk in disks}
+                           [snapshot["name"] for snapshot in disk["snapshots"]],
+                           {key: disk[key] for key in SETTING_KEYS}) for disk in disks}
 
 
-def test_commands_that_are_new_since_0_5_0_are_refused_by_its_leader(new_cluster):
+def list_server_states(cluster: LocalCluster) -> list[str]:
+    """Omits the states that a loaded machine can cause."""
+    return sorted(f"{server['name']} {item['state']}"
+                  for server in cluster.run_json("server", "list")
+                  for item in [server, *server["devices"]]
+                  if item["state"] in ("draining", "drained", "maintenance"))
+
+
+def test_commands_that_are_new_since_0_5_0_are_refused_by_its_leader(new_cluster, tmp_path):
     cluster = new_cluster
     mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
     mixed.create_attached_disk("vm", "gateway-0")
     mixed.run_old_command("disk", "create", "idle", "--size", DISK_SIZE)
     mixed.run_old_command("snapshot", "create", "idle@old")
     leader = upgrade_followers(mixed)
-    expected_disks = describe_disks(cluster)
+    expected_disks, expected_states = describe_disks(cluster), list_server_states(cluster)
+    device = cluster.run_json("server", "list")[0]["devices"][0]["label"]
+    blank_device = tmp_path / "blank"
+    blank_device.write_bytes(bytes(16 * MIB))
     commands = [
         f"disk resize vm --size {2 * DISK_SIZE} --reconnect",
         "disk create new --size 1G --copies 3",
         "disk clone idle@old new", "disk set vm --copies 3", "disk rename idle new",
         "disk detach vm --gateway gateway-0 --if-unused", "snapshot create vm@group idle@group",
         "snapshot rename idle@old new", "snapshot rollback idle@old", "server trust storage-0",
-        "server maintenance storage-0 --duration 1h"]
+        "server maintenance storage-0 --duration 1h", "disk flatten idle",
+        f"server add-device storage-0 {blank_device}",
+        f"server drain storage-0 --device {device} --no-wait"]
     for is_leader_upgraded in (False, True):
         if is_leader_upgraded:
             mixed.upgrade_node(leader)
         for command in commands:
             cluster.get_error(*command.split())
             assert describe_disks(cluster) == expected_disks, command
+            assert list_server_states(cluster) == expected_states, command
+
+
+@pytest.mark.parametrize("version", ["0.5.0", "0.6.0"])
+def test_new_fields_that_an_old_leader_ignores_apply_equally_on_upgraded_members(
+        new_cluster: LocalCluster, version: str) -> None:
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary(version))
+    leader = upgrade_followers(mixed)
+    commands = [
+        "disk create vm --size 8M --copies 2", "disk create deleted --size 8M",
+        "disk delete deleted", "disk attach vm --gateway gateway-0",
+        "disk attach vm --gateway gateway-1 --force", "disk resize vm --size 16M",
+        "disk resize vm --size 16M", "disk limit vm --iops 500", "snapshot create vm@kept",
+        "snapshot create vm@deleted", "snapshot delete vm@deleted",
+        "disk detach vm --gateway gateway-1", "server drain storage-0 --no-wait",
+        "server drain storage-0 --cancel"]
+    if version == "0.6.0":
+        commands += [
+            "disk clone vm@kept clone", "disk set clone --copies 3", "disk flatten clone",
+            "disk rename clone renamed", "snapshot create vm@group renamed@group",
+            "snapshot rename vm@group moved", "snapshot rollback vm@kept",
+            "disk attach vm --gateway gateway-0", "disk resize vm --size 24M --reconnect",
+            "disk detach vm --gateway gateway-0 --if-unused"]
+        commands[:0] = ["server maintenance storage-1 --duration 1h",
+                        "server maintenance storage-1 --end"]
+    for index, command in enumerate(commands):
+        cluster.run(*command.split(), "--request-id", f"request-{index}")
+    # Neither release recovers a disk whose segments are all available.
+    run_process(PETAL_BINARY, "--config", cluster.config_path, "disk", "recover", "vm",
+                "--accept-data-loss", "--gateway-stopped", "--include-clones")
+    expected_disks, expected_states = describe_disks(cluster), list_server_states(cluster)
+    assert expected_disks["vm"][0] >= 16 * MIB
+
+    cluster.stop_node(leader)
+    assert describe_disks(cluster) == expected_disks
+    assert list_server_states(cluster) == expected_states
 
 
 def test_resize_that_a_leader_of_0_5_0_has_acknowledged_stays(new_cluster):
