@@ -70,7 +70,8 @@ For comparison, 0.2.0 held 600,000 a second with two copies and without gateways
 **The cause is not confirmed:** about 300 further runs passed, also on one shared core and with a late start.
 
 The test destroyed two servers 2.7 s after a first one, without waiting for the repair. If that repair is late, all three copies can be gone, and destroying the three together stalled 4 of 8 runs.
-The test now has one run for each loss, and prints the cluster's events when it fails. Another such failure would be a defect of petal.
+The test keeps that schedule, and prints the cluster's events when it fails. It accepts unanswered requests only if a segment had a replica on each of the three destroyed servers
+and has no other current one, and no further segment is unavailable. Any other stall is a defect of petal.
 
 ## The rehearsal
 

@@ -7,4 +7,6 @@
 **Cause.** QEMU stops the processors, and then waits for the requests in flight.
 
 **Result.** The statement cannot hold over NBD: that wait sends no message, so the gateway cannot tell it from a guest that waits for its
-own requests. The document now says to clear a low limit first. There is no test.
+own requests. The document now says to clear a low limit first.
+
+**Test.** `test_limit_does_not_lengthen_the_downtime_of_a_migration` is its expected failure.

@@ -1,5 +1,6 @@
 """Runs each program in bench/ at its smallest size, so that none breaks unnoticed."""
 
+import json
 import os
 import re
 import subprocess
@@ -9,10 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import (PETAL_BINARY, REPOSITORY, is_process_running, reserve_ports,
-                           run_checked, run_petal, wait_until)
+from local_cluster import (PETAL_BINARY, REPOSITORY, TIMEOUT_SECONDS, is_process_running,
+                           reserve_ports, run_checked, run_petal, run_process, wait_until)
 
 BENCH_DIRECTORY = REPOSITORY / "bench"
+# A load generator waits 120 s for the requests to a lost segment.
+FLEET_TIMEOUT_SECONDS = TIMEOUT_SECONDS + 120
 pytestmark = pytest.mark.skipif(b"__asan_init" in PETAL_BINARY.read_bytes(),
                                 reason="benchmarks use the optimized build")
 
@@ -110,13 +113,22 @@ class Fleet:
     """One host with every group of nodes."""
 
     def __init__(self, directory):
+        self.directory = directory
         self.options = ["--petal", PETAL_BINARY, "--directory", directory / "cluster",
                         "--run-directory", directory / "run",
                         "--output-directory", directory / "output"]
 
     def run_command(self, *arguments):
         return run_checked(sys.executable, "-m", "fleet", *self.options, *arguments,
+                           cwd=BENCH_DIRECTORY, timeout=FLEET_TIMEOUT_SECONDS)
+
+    def try_command(self, *arguments):
+        return run_process(sys.executable, "-m", "fleet", *self.options, *arguments,
                            cwd=BENCH_DIRECTORY)
+
+    def query_cluster(self, *arguments):
+        return json.loads(run_petal("--config", self.directory / "cluster/petal.toml", "--timeout",
+                                    120, *arguments, "--json"))
 
 
 @pytest.fixture
@@ -142,19 +154,37 @@ def test_fleet_control(fleet):
     assert re.search(r"\| control at 200 \| [1-9]", fleet.run_command("report"))
 
 
-# The schedule waits for no repair, so both losses in one run could destroy all three copies.
-@pytest.mark.parametrize("loss", ["server-loss", "double-loss"])
-def test_fleet_verifies_three_copies_through_every_fault(fleet, directory, loss):
+def list_lost_segments(fleet):
+    """Returns the segments whose only replicas with all their data are on destroyed servers."""
+    disks = [fleet.query_cluster("disk", "show", disk["name"])
+             for disk in fleet.query_cluster("disk", "list")]
+    destroyed = {path.stem for path in fleet.directory.glob("run/*.destroyed")}
+    return [(disk["name"], segment["index"]) for disk in disks for segment in disk["segments"]
+            if destroyed <= {replica["server"] for replica in segment["replicas"]}
+            and all(replica["server"] in destroyed or replica["state"] != "current"
+                    for replica in segment["replicas"])]
+
+
+def test_fleet_verifies_three_copies_through_every_fault(fleet, directory):
     fleet.run_command(
-        "measure", "steady@0.5", loss, "growth", "pauses", "leader-loss", "rack-loss",
-        "power-loss", "load-steps", "--rate=200", "--disks=4", "--setup-seconds=4",
+        "measure", "steady@0.5", "server-loss", "growth", "double-loss", "pauses", "leader-loss",
+        "rack-loss", "power-loss", "load-steps", "--rate=200", "--disks=4", "--setup-seconds=4",
         "--time-scale=0.05", "--bench-arguments=--copies 3 --disk-size 1M --working-set 1M")
     # pytest shows the events if the report fails.
     print((directory / "output" / "events").read_text())
-    report = fleet.run_command("report")
-    assert "| steady, at 50% |" in report
-    assert "| 250% of the rate |" in report
-    assert "1 reports; wrong_reads 0, io_errors 0, unanswered 0, dropped 0" in report
+    result = fleet.try_command("report")
+    assert "| steady, at 50% |" in result.stdout
+    assert "| 250% of the rate |" in result.stdout
+    assert "1 reports; wrong_reads 0, io_errors 0, " in result.stdout
+    if result.returncode == 0:
+        assert "unanswered 0, dropped 0" in result.stdout
+        return
+    # The schedule waits for no repair, so its three destroyed servers can hold all three copies.
+    lost_segments = list_lost_segments(fleet)
+    print(f"lost segments: {lost_segments}")
+    assert lost_segments, result
+    wait_until(lambda: fleet.query_cluster("status")["unavailable_segment_count"]
+               == len(lost_segments), "only the lost segments are unavailable")
 
 
 def test_repair_fleet(fleet, directory):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 from machine_reboot import power_off
 from nbd_io import BLOCK_SIZE, open_nbd, send_read, send_write
 
@@ -25,7 +25,7 @@ def get_device_path(cluster: LocalCluster, server: str) -> Path:
 def write_until_a_frame_is_last(cluster: LocalCluster, uri: str) -> bytes:
     """Returns the acknowledged data. The servers are paused, and no batch holds its last block."""
     handle = open_nbd(uri)
-    deadline = time.monotonic() + 20
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         cluster.wait_until_healthy()
         blocks = [os.urandom(BLOCK_SIZE) for _ in range(BLOCK_COUNT)]
@@ -35,7 +35,7 @@ def write_until_a_frame_is_last(cluster: LocalCluster, uri: str) -> bytes:
         if all(blocks[-1] not in get_device_path(cluster, name).read_bytes() for name in SERVERS):
             return b"".join(blocks)
         cluster.kill_nodes(*SERVERS, signal_number=signal.SIGCONT)
-    pytest.skip("the file system's commits are too fast or too slow for the intent log")
+    pytest.fail(f"no write was only in the intent logs within {TIMEOUT_SECONDS} s")
 
 
 def erase_rings(device: Path, ring_indexes: list[int]) -> None:
@@ -49,7 +49,8 @@ def erase_rings(device: Path, ring_indexes: list[int]) -> None:
 
 def lose_power_and_rings(cluster: LocalCluster, ring_indexes_by_server: list[list[int]]) -> bytes:
     """Creates the cluster with the disk "vm", stops it, and returns the acknowledged data."""
-    cluster.create("--device-size", "128M", server_count=len(SERVERS))
+    # Without the limit, a file system in memory commits too fast for the intent log.
+    cluster.create("--device-size", "128M", "--device-iops", 5000, server_count=len(SERVERS))
     wait_until(lambda: cluster.run_json("status")["feature_level"] >= 3, "the level is raised")
     data = write_until_a_frame_is_last(cluster, cluster.create_attached_disk("vm", "8M"))
     power_off(cluster, *cluster.list_nodes())

@@ -1,8 +1,11 @@
 """`petal disk limit` on an attached disk."""
 
 import time
+from pathlib import Path
 
-from local_cluster import MIB
+from expected_failure import check_promise, mark_known_bug
+from linux_guest import run_qemu
+from local_cluster import MIB, LocalCluster, wait_until
 from nbd_io import connect_nbd, has_pattern, send_read, write_pattern
 
 
@@ -38,3 +41,23 @@ def test_a_limit_delays_only_its_own_disk(cluster):
         assert not request.wait_for_reply(0.2)
         cluster.run("disk", "limit", "limited", "--clear")
         assert request.wait_for_reply()
+
+
+@mark_known_bug("QEMU stops a migrating VM, and then waits for its rate-limited requests")
+def test_limit_does_not_lengthen_the_downtime_of_a_migration(cluster: LocalCluster,
+                                                             tmp_path: Path) -> None:
+    uri = cluster.create_attached_disk("vm", "16M")
+    cluster.run("disk", "limit", "vm", "--bandwidth=64K")
+    with run_qemu(tmp_path, "-drive", f"if=none,id=disk,format=raw,file={uri}") as qemu:
+        for index in range(16):
+            qemu.execute_command("human-monitor-command",
+                                 {"command-line": f'qemu-io disk "aio_write -q {index}M 1M"'})
+        qemu.execute_command("migrate", {"uri": "exec:cat >/dev/null"})
+        assert qemu.process.stdout and any('"STOP"' in line for line in qemu.process.stdout)
+        # The queued writes would take 256 s.
+        time.sleep(2)
+        cluster.run("disk", "limit", "vm", "--clear")
+        wait_until(lambda: qemu.execute_command("query-migrate")["status"] == "completed",
+                   "the migration completes")
+        downtime_ms = qemu.execute_command("query-migrate")["downtime"]
+    check_promise(downtime_ms < 1000, f"the VM was stopped for {downtime_ms} ms")

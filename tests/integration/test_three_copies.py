@@ -1,7 +1,9 @@
 """Disks with three copies: their commands, capacity, status and recovery."""
 
+import re
 import tomllib
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -33,6 +35,17 @@ def list_problem_kinds(cluster: LocalCluster) -> set[str]:
     return {problem["kind"] for problem in cluster.run_json("status")["problem_details"]}
 
 
+def check_unless_bypassed(cluster: LocalCluster, condition: Callable[[], bool],
+                          description: str) -> None:
+    """`condition` holds at once, or else an event names a bypass and it holds afterwards."""
+    if condition():
+        return
+    # A server that the machine does not schedule in time is bypassed until it answers.
+    wait_until(lambda: re.search("(is|are) (bypassed|down)", cluster.run("events")),
+               f"an event explains why this is false: {description}")
+    wait_until(condition, description)
+
+
 def create_written_disk(cluster: LocalCluster, *options: object, server_count: int) -> str:
     """Creates a three-copy cluster, and returns the URI of the disk "vm" with pattern 1."""
     cluster.create("--copies", 3, "--device-size", "128M", *options, server_count=server_count)
@@ -47,10 +60,10 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     racks = {server["name"]: server["rack"] for server in cluster.run_json("server", "list")}
     for segment in cluster.run_json("disk", "show", "vm")["segments"]:
         assert len({racks[replica["server"]] for replica in segment["replicas"]}) == 3
-    # A server that the machine does not schedule in time is bypassed until it answers.
-    wait_until(lambda: all(sorted(map(racks.get, servers)) == ["rack-0", "rack-1", "rack-2"]
-                           for servers in list_copy_sets(cluster, "vm")),
-               "each rack has a current replica of each segment")
+    check_unless_bypassed(
+        cluster, lambda: all(sorted(map(racks.get, servers)) == ["rack-0", "rack-1", "rack-2"]
+                             for servers in list_copy_sets(cluster, "vm")),
+        "each rack has a current replica of each segment")
     (tmp_path / "image").write_bytes(b"x" * MIB)
     for count in (2, 3):
         cluster.run("disk", "create", f"created-{count}", "--size", "1G", "--copies", count)
@@ -63,8 +76,10 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     for disk in disks:
         count = int(disk.split("-")[1])
         assert cluster.run_json("disk", "show", disk)["copy_count"] == count
-        wait_until(lambda: has_copies(cluster, disk, count), f"{disk} has {count} current copies")
-    wait_until(lambda: list_problem_kinds(cluster) == set(), "no problem is reported")
+        check_unless_bypassed(cluster, lambda: has_copies(cluster, disk, count),
+                              f"{disk} has {count} current copies")
+    check_unless_bypassed(cluster, lambda: not list_problem_kinds(cluster),
+                          "no problem is reported")
 
     create = ("disk", "create", "new", "--size", "1G")
     assert "--copies" in cluster.get_error(*create, "--copies", 1)
