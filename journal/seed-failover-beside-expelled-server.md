@@ -26,4 +26,7 @@ and holds its writes if it answers.
 A leader that was elected during the outage has no gateway's report, and so counts the expelled server as isolated.
 While only two servers are up, it now probes that server every second, so the wait remains only if the leader fails at the same time (seed 78 at level 2).
 
+Seed 9001447 at level 2 and `15fa371f` is this defect. Of its three servers, `storage-0` has been off and expelled for 45 s when `storage-1` and the leader lose power.
+The new leader declares `storage-1` down after 371 ms, and has committed no bypass at the bound of 630 ms. Without the wait for that server in `Sealer::MayOwnerReachMember`, the same schedule answers the write after 376 ms.
+
 **Tests.** `last_server_failover_test.cc` has an expected failure, and checks the bounds at level 3.
