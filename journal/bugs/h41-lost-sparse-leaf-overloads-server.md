@@ -1,14 +1,22 @@
-# H41: the restoration of a sparse leaf below many snapshots overloads its server (open)
+# H41: the restoration of a sparse leaf below many snapshots overloaded its server
 
 **Found by** an independent tester (a model) of the block store.
 
-**Symptom.** With 300 snapshots, the leader keeps bypassing the server during the restoration. That took 50 hours by extrapolation, and now takes about 100 s.
+**Symptom.** With 300 snapshots, the leader kept bypassing the server during the restoration, which would have taken 50 hours. Larger steps alone reduced that to about 100 s.
 
-**Cause.** The leaf has a lost record for each block and layer: up to 78 million. Restoration lists each of them several times.
+**Causes.**
 
-**Tried.** A step of the repair or the scrub now takes up to 16,384 lost records instead of 256. A profile then showed 84% of the time in decoding the leaf again for each step, so a leaf of over 1 MiB stays in the cache for 1 s after its use.
-The work still grows with the holes of the leaf. A fix must resolve lost records by ranges.
+1. The leaf has a lost record for each block and layer: up to 78 million. Restoration listed each of them several times.
+2. If the lost records of one block nearly fill a leaf, its first rewrite divided it into leaves of a few blocks each.
 
-**Cost.** The cache can exceed its limit by such leaves.
+**Fix.** A *lost run* is a range of blocks with equal records, of which some are lost and none has data. The repair and the scrub no longer list a run of over 16,384 records.
+They fetch the other replica's index, cut the run at each of its records and zero runs, and at each change and cursor of either replica (`FindUniformEnd`).
+`ResolveLostRecords` has no other input that depends on the block, so its result for the first block of a part holds for all, and one install applies it.
+A part that no replica can change is skipped and stays damaged. A lost run is not divided into leaves, and stays in the log if it exceeds one.
 
-**Tests.** `SparseLeafTest.LostLeafBelowManySnapshotsIsRestoredInFewSteps`, and the expected failure `LostLeafBugTest.KnownBugEachHoleHasALostRecordForEachSnapshot`. That shows the cause, but not the bypass.
+**What still takes time by the records.** A copy or a sync that transfers lost records; a run that the other replica has lost too; and a pass in which a spare only lowers the version bounds.
+These proceed in bounded steps.
+
+**Cost.** A leaf of over 1 MiB stays in the cache for 1 s after its use, also beyond the cache's limit. A lost run takes up to about 7 KiB of the log until it is restored.
+
+**Tests.** `LostRunRepairTest`, `LostRunTest`, `LostRecordsTest.UniformPartEndsAtEachDifferenceOfTheInput`, and `SparseLeafTest.LostLeafBelowManySnapshotsIsRestoredInFewSteps`.

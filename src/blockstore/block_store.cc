@@ -331,6 +331,10 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
         return result;
     }
   }
+  RangeEnd FindLostRunEnd(SegmentId segment, BlockRange blocks) const override {
+    blocks = GetResidentPrefix(segment, blocks);
+    return blockstore::FindLostRunEnd(GetView(segment, blocks), blocks);
+  }
   RecordBounds FindRecordBounds(SegmentId segment) const override {
     return blockstore::FindRecordBounds(state_.GetReplica(segment));
   }

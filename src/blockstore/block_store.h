@@ -293,6 +293,10 @@ class BlockStore {
   // but at least one block.
   virtual RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks, Tombstones tombstones,
                                 uint64_t max_record_count) const = 0;
+  // Returns the *lost run* with which `blocks` begin, which may be empty: consecutive blocks with
+  // equal records, of which at least one is kLost and none is kData or kDamaged. It takes time by
+  // the distinct pages of the run, not by its records.
+  virtual RangeEnd FindLostRunEnd(SegmentId segment, BlockRange blocks) const = 0;
 
   // Returns the allocated parts of `blocks` as `layer` sees them, ascending. Unless `head_layer` is
   // 0, it replaces the head of the LayerSet in deciding which of them are shared.

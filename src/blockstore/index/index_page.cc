@@ -67,6 +67,13 @@ std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
 BlockMask PageLayer::SelectRecords(RecordKind kind) const {
   BlockMask selected;
   if (entries.GetSize() == data_block_count) return selected;
+  // The hundreds of layers of a lost leaf mostly hold one kind each.
+  uint32_t count = 0;
+  entries.ForEachChunk([&](std::span<const IndexEntry> chunk) {
+    count += std::ranges::count(chunk, kind, &IndexEntry::GetKind);
+  });
+  if (count == 0) return selected;
+  if (count == entries.GetSize()) return stored;
   uint32_t entry_index = 0;
   stored.ForEach([&](uint32_t offset) {
     if (entries[entry_index++].GetKind() == kind) selected.Add(offset);

@@ -42,6 +42,33 @@ std::vector<ZeroRun> ListPageZeroRuns(const IndexPage& page) {
   return runs;
 }
 
+// Returns the blocks of `layer` whose record is `entry`.
+BlockMask SelectEqualRecords(const PageLayer& layer, IndexEntry entry) {
+  if (entry.GetKind() == RecordKind::kZero) return layer.tombstones;
+  BlockMask equal = layer.stored;
+  uint32_t entry_index = 0;
+  layer.stored.ForEach([&](uint32_t offset) {
+    const IndexEntry other = layer.entries[entry_index++];
+    if (other.location != entry.location || other.checksum != entry.checksum) equal.Remove(offset);
+  });
+  return equal;
+}
+
+// Returns the blocks of `page` that have other records than `records`, which ascend by layer.
+BlockMask SelectDifferentBlocks(const IndexPage& page, std::span<const IndexRecord> records) {
+  const BlockMask all = BlockMask::MakeRange(0, kPageBlockCount);
+  BlockMask equal = all;
+  for (const PageLayer& layer : page.GetLayers()) {
+    if (records.empty() || records.front().layer != layer.layer) {
+      equal = equal - layer.GetRecordMask();
+      continue;
+    }
+    equal = equal & SelectEqualRecords(layer, records.front().entry);
+    records = records.subspan(1);
+  }
+  return records.empty() ? all - equal : all;
+}
+
 }  // namespace
 
 IndexEntry FindRecord(const IndexView& index, uint64_t block, Layer layer) {
@@ -88,6 +115,31 @@ BlockStore::RangeEnd FindRangeEnd(const IndexView& index, BlockRange blocks, Tom
   return result;
 }
 
+BlockStore::RangeEnd FindLostRunEnd(const IndexView& index, BlockRange blocks) {
+  std::vector<IndexRecord> records;
+  bool has_lost_record = false;
+  bool has_data = false;
+  uint64_t end = blocks.begin;
+  VisitRecords(index, {end, std::min(end + 1, blocks.end)},
+               [&](uint64_t, Layer layer, IndexEntry entry) {
+                 records.push_back({.layer = layer, .entry = entry});
+                 has_lost_record |= entry.GetKind() == RecordKind::kLost;
+                 has_data |= entry.HasData() || entry.GetKind() == RecordKind::kDamaged;
+               });
+  if (!has_lost_record || has_data) return {.end = end};
+  index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+    if (run_blocks.begin != end) return false;
+    const BlockMask different = SelectDifferentBlocks(page, records);
+    uint64_t offset = different.FindNext(end % kPageBlockCount);
+    // The next page of the run has the same records.
+    if (offset == kPageBlockCount) offset += different.FindNext(0);
+    end =
+        different.IsEmpty() ? run_blocks.end : std::min(run_blocks.end, GetPageStart(end) + offset);
+    return end == run_blocks.end;
+  });
+  return {end, (end - blocks.begin) * records.size()};
+}
+
 std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, size_t max_run_count) {
   std::vector<ZeroRun> runs;
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
@@ -113,19 +165,21 @@ std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, siz
 
 std::vector<BlockRange> ListDamagedBlocks(const IndexView& index) {
   std::vector<BlockRange> ranges;
-  const auto add_record = [&](uint64_t block, Layer, IndexEntry entry) {
-    if (!IsUnreadable(entry.GetKind())) return;
-    if (ranges.empty() || ranges.back().end < block) ranges.push_back({block, block});
-    ranges.back().end = block + 1;
-  };
-  const auto has_damage = [](const PageLayer& layer) {
-    return layer.entries.GetSize() != layer.data_block_count;
-  };
   index.VisitRuns({0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange run_blocks) {
-    if (std::ranges::any_of(page.GetLayers(), has_damage)) {
-      VisitRecords(index, run_blocks, add_record);
+    BlockMask damaged;
+    for (const PageLayer& layer : page.GetLayers()) {
+      damaged = damaged | layer.SelectRecords(RecordKind::kDamaged) |
+                layer.SelectRecords(RecordKind::kLost);
     }
-    return true;
+    const auto add_page = [&](const IndexPage&, uint64_t first_block, const BlockMask& mask) {
+      (damaged & mask).ForEach([&](uint32_t offset) {
+        const uint64_t block = first_block + offset;
+        if (ranges.empty() || ranges.back().end < block) ranges.push_back({block, block});
+        ranges.back().end = block + 1;
+      });
+      return true;
+    };
+    return damaged.IsEmpty() || IndexView::VisitRunPages(page, run_blocks, add_page);
   });
   return ranges;
 }

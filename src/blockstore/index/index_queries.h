@@ -60,6 +60,7 @@ std::optional<Layer> FindChecksum(const IndexView& index, uint64_t block, LayerR
 // See the BlockStore methods of the same names.
 BlockStore::RangeEnd FindRangeEnd(const IndexView& index, BlockRange blocks, Tombstones tombstones,
                                   uint64_t max_record_count);
+BlockStore::RangeEnd FindLostRunEnd(const IndexView& index, BlockRange blocks);
 std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, size_t max_run_count);
 std::vector<BlockRange> ListDamagedBlocks(const IndexView& index);
 std::vector<AllocatedExtent> GetExtents(const IndexView& index, const LayerSet& live_layers,

@@ -1,5 +1,6 @@
 #include "blockstore/index/leaf_codec.h"
 
+#include "blockstore/index/index_queries.h"
 #include "protocol/geometry.h"
 
 namespace petal::blockstore {
@@ -161,14 +162,15 @@ uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size
       return bytes.size() + 1;
     };
     if (measure_patch(run_blocks.end) <= max_size) return true;
-    end = run_blocks.begin;
+    const uint64_t min_end =
+        run_blocks.begin == blocks.begin ? FindLostRunEnd(index, run_blocks).end : run_blocks.begin;
+    end = min_end;
     for (uint64_t limit = run_blocks.end; limit - end > 1;) {
       const uint64_t middle = end + (limit - end) / 2;
       (measure_patch(middle) <= max_size ? end : limit) = middle;
     }
     const uint64_t stripe_start = end - end % kStripeBlocks;
-    if (stripe_start >= run_blocks.begin && measure_patch(stripe_start) >= max_size / 2)
-      end = stripe_start;
+    if (stripe_start >= min_end && measure_patch(stripe_start) >= max_size / 2) end = stripe_start;
     return false;
   });
   return std::max(end, blocks.begin + 1);

@@ -11,7 +11,8 @@ namespace petal::blockstore {
 void EncodePatch(const IndexView& index, BlockRange blocks, Layer first_layer, ByteVector& output);
 
 // Returns the end of a long prefix of `blocks` whose patch takes at most `max_size` bytes, but of
-// at least one block. It prefers the end of a stripe.
+// at least one block. It prefers the end of a stripe. It does not divide a leading lost run of
+// identical pages, because each part would take about as many bytes as the whole.
 uint64_t FindPatchEnd(const IndexView& index, BlockRange blocks, size_t max_size);
 
 // Applies the next patch of `reader`. Returns false if it is malformed or exceeds `bounds`. The

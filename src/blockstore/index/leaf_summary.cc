@@ -14,7 +14,7 @@ void LeafSummary::AddPages(const BlockIndex& index, BlockRange blocks) {
       if (layer.entries.IsEmpty()) continue;
       flags |= kEntryFlag;
       last_block = std::max<uint32_t>(last_block, last_page_start + layer.stored.FindEnd() - 1);
-      if (layer.entries.GetSize() == layer.data_block_count) continue;
+      if (layer.entries.GetSize() == layer.data_block_count || HasFlag(kDamageFlag)) continue;
       for (uint32_t i = 0; i < layer.entries.GetSize(); ++i) {
         if (IsUnreadable(layer.entries[i].GetKind())) flags |= kDamageFlag;
       }

@@ -129,8 +129,11 @@ bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
 
 bool LeafWriter::IsStorable(const LeafEntry& entry) const {
   const size_t size = entry.leaf->GetDelta().size();
+  // FindPatchEnd does not divide a lost run.
+  const bool is_divisible =
+      entry.blocks.GetCount() > 1 && !entry.leaf->header.summary.HasFlag(LeafSummary::kDamageFlag);
   return entry.leaf->header.address.IsStored() || NeedsBlock(entry.blocks, size) ||
-         (size > GetMaxLeafSize(entry.blocks) && entry.blocks.GetCount() > 1);
+         (size > GetMaxLeafSize(entry.blocks) && is_divisible);
 }
 
 void LeafWriter::RewriteLeaf(SegmentId segment, const LeafEntry& entry, bool is_damaged) {

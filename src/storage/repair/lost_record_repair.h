@@ -14,6 +14,11 @@ Task<StatusOr<bool>> RebuildLostRecords(LocalStore& store, RepairSource source, 
                                         UnprovenContent unproven_content,
                                         std::vector<BlockRecord>& damaged);
 
+// As RebuildLostRecords for a prefix of the lost `run`, without listing each block's records.
+// Shortens `run` to its leading blocks that the source leaves unchanged, which may be none.
+Task<StatusOr<bool>> RebuildLostRun(LocalStore& store, RepairSource source, SegmentId segment,
+                                    BlockRange& run);
+
 // Replaces the kLost records of `batch`, which has its history, by those of `replica` in the same
 // way, and sets its unproven_records. An install of the batch then keeps their data.
 Task<Status> SubstituteOwnRecords(const Replica& replica, UnprovenContent unproven_content,

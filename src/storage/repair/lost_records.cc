@@ -281,4 +281,24 @@ ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch&
   return std::move(resolver.result);
 }
 
+uint64_t FindUniformEnd(const RecordBatch& target, const RecordBatch& witness, BlockRange run) {
+  const auto add_boundaries = [&run](uint64_t first, uint64_t second) {
+    for (const uint64_t boundary : {first, second}) {
+      if (boundary > run.begin) run.end = std::min(run.end, boundary);
+    }
+  };
+  for (const RecordBatch* replica : {&target, &witness}) {
+    for (const Change& change : replica->changes)
+      add_boundaries(change.blocks.begin, change.blocks.end);
+    if (const std::optional<Gap>& gap = replica->progress.gap)
+      add_boundaries(gap->copy_cursor, gap->delta_cursor);
+  }
+  for (const BlockRange range : witness.ranges) add_boundaries(range.begin, range.end);
+  for (const ZeroRun& zeros : witness.zero_runs)
+    add_boundaries(zeros.blocks.begin, zeros.blocks.end);
+  for (const BlockRecord& record : witness.records.records)
+    add_boundaries(record.block, record.block + 1);
+  return run.end;
+}
+
 }  // namespace petal

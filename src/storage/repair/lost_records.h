@@ -33,4 +33,8 @@ struct ResolvedRecords {
 ResolvedRecords ResolveLostRecords(const RecordBatch& target, const RecordBatch& witness,
                                    const SegmentConfig& config, UnprovenContent unproven_content);
 
+// `run` is a lost run of `target`, which needs its changes but no records. Returns the end of a
+// non-empty prefix for whose blocks ResolveLostRecords has the same input, and so the same result.
+uint64_t FindUniformEnd(const RecordBatch& target, const RecordBatch& witness, BlockRange run);
+
 }  // namespace petal

@@ -70,6 +70,45 @@ Task<Status> RestoreReplacedRecords(LocalStore& store, const RepairSource& sourc
   co_return co_await RestoreBatch(store, segment, records, damaged);
 }
 
+// Calls `ask_source` for the replicas of `view` but that on `store`, until `is_done`. It returns as
+// RestoreFromSource does.
+Task<> AskOtherReplicas(const LocalStore& store, const SegmentView& view,
+                        absl::FunctionRef<Task<StatusOr<bool>>(const RepairSource&)> ask_source,
+                        absl::FunctionRef<bool()> is_done, RestoreFailures& failures) {
+  // Offline replicas come last, because asking them usually ends in a timeout.
+  for (const bool is_in_write_set : {true, false}) {
+    for (const ReplicaEntry& entry : view.config.replicas) {
+      if (is_done() || entry.store == store.GetId() || entry.IsInWriteSet() != is_in_write_set ||
+          failures.silent_stores.contains(entry.store)) {
+        continue;
+      }
+      const RepairSource source{entry.store, view.GetAddress(entry)};
+      const StatusOr<bool> is_inconclusive = co_await ask_source(source);
+      // A later read may succeed, so a replica that the leader could drop has not yet answered.
+      const bool may_be_dropped =
+          !entry.IsCurrent() ||
+          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) >
+              view.config.copy_count;
+      if (!is_inconclusive.ok()) {
+        failures.silent_stores.insert(entry.store);
+      } else if (*is_inconclusive && may_be_dropped) {
+        failures.is_inconclusive = true;
+      }
+    }
+  }
+}
+
+// Returns the lost run with which `range` begins, if it exceeds a step and its index is resident.
+// The step that loads such a large leaf leaves it resident for the next one.
+BlockStore::RangeEnd FindLongLostRun(const BlockStore& blocks, SegmentId segment,
+                                     BlockRange range) {
+  if (range.GetCount() > 0 && blocks.IsIndexResident(segment, {range.begin, range.begin + 1})) {
+    const BlockStore::RangeEnd run = blocks.FindLostRunEnd(segment, range);
+    if (run.record_count > kMaxLostStepRecordCount) return run;
+  }
+  return {.end = range.begin};
+}
+
 }  // namespace
 
 void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count,
@@ -138,31 +177,25 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
     const Status status = co_await RestoreOwnReplacedRecords(store, view.id, records);
     if (!status.ok()) failures.is_inconclusive = true;
   }
-  // Offline replicas come last, because asking them usually ends in a timeout.
-  for (const bool is_in_write_set : {true, false}) {
-    for (const ReplicaEntry& entry : view.config.replicas) {
-      if (records.empty() || entry.store == store.GetId() ||
-          entry.IsInWriteSet() != is_in_write_set || failures.silent_stores.contains(entry.store)) {
-        continue;
-      }
-      const RepairSource source{entry.store, view.GetAddress(entry)};
-      const StatusOr<bool> is_inconclusive =
-          co_await RestoreFromSource(store, source, view.id, UnprovenContent::kReject, records);
-      // A later read may succeed, so a replica that the leader could drop has not yet answered.
-      const bool may_be_dropped =
-          !entry.IsCurrent() ||
-          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) >
-              view.config.copy_count;
-      if (!is_inconclusive.ok()) {
-        failures.silent_stores.insert(entry.store);
-      } else if (*is_inconclusive && may_be_dropped) {
-        failures.is_inconclusive = true;
-      }
-    }
-  }
+  const auto is_done = [&] { return records.empty(); };
+  const auto ask_source = [&](const RepairSource& source) {
+    return RestoreFromSource(store, source, view.id, UnprovenContent::kReject, records);
+  };
+  co_await AskOtherReplicas(store, view, ask_source, is_done, failures);
   store.GetStatistics().restored_block_count +=
       damaged_count - std::min(damaged_count, records.size());
   co_return records;
+}
+
+Task<BlockStore::RangeEnd> RestoreLostRun(LocalStore& store, SegmentView view, BlockRange blocks,
+                                          RestoreFailures& failures) {
+  blocks.end = FindLongLostRun(store.GetBlocks(), view.id, blocks).end;
+  const auto is_done = [&] { return blocks.GetCount() == 0; };
+  const auto ask_source = [&](const RepairSource& source) {
+    return RebuildLostRun(store, source, view.id, blocks);
+  };
+  co_await AskOtherReplicas(store, view, ask_source, is_done, failures);
+  co_return FindLongLostRun(store.GetBlocks(), view.id, blocks);
 }
 
 BlockRepairer::BlockRepairer(Replica& replica)
@@ -305,6 +338,14 @@ Task<> BlockRepairer::VerifySuspectBlocks() {
   // All are verified before the next pass, which visits every damaged block again.
   for (BlockRange rest{0, kSegmentBlockLimit}; suspects_.Overlaps(rest);) {
     std::vector<BlockRange> ranges = suspects_.ListRanges(rest, kStepRecordCount);
+    const BlockRange lost{
+        ranges.front().begin,
+        FindLongLostRun(store_.GetBlocks(), replica_.GetId(), ranges.front()).end};
+    if (lost.GetCount() > 0) {
+      suspects_.Remove(lost);
+      if (replica_.IsMember()) AddDamagedBlocks(lost);
+      continue;
+    }
     const StatusOr<std::vector<BlockRecord>> records =
         co_await FindDamagedRecords(replica_, ranges);
     for (const BlockRange range : ranges) suspects_.Remove(range);
@@ -319,6 +360,14 @@ Task<> BlockRepairer::RunPass() {
   uint64_t unrestored_count = 0;
   for (BlockRange rest{0, kSegmentBlockLimit}; damaged_.Overlaps(rest);) {
     std::vector<BlockRange> ranges = damaged_.ListRanges(rest, kStepRecordCount);
+    const BlockStore::RangeEnd lost =
+        co_await RestoreLostRun(store_, replica_.GetView(), ranges.front(), failures);
+    if (lost.record_count > 0) {
+      MarkCovered("repair.lost_run_skipped");
+      unrestored_count += lost.record_count;
+      rest.begin = lost.end;
+      continue;
+    }
     reported_during_step_ = {};
     StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
     if (!records.ok()) co_return;

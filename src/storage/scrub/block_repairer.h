@@ -52,6 +52,12 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
                                               std::vector<BlockRecord> records,
                                               RestoreFailures& failures);
 
+// If `blocks` begin with a lost run that exceeds a step, rebuilds the index of a prefix from the
+// other replicas in `view`. Returns the leading part that none of them can change, if that still
+// exceeds a step. Otherwise the result is empty, and the caller's next step needs the first block.
+Task<BlockStore::RangeEnd> RestoreLostRun(LocalStore& store, SegmentView view, BlockRange blocks,
+                                          RestoreFailures& failures);
+
 // The damaged blocks of one replica. It asks the other replicas for them, offline ones too, until
 // they are restored or overwritten. Heartbeats report them, and the leader drops no replica of the
 // segment before all have answered.

@@ -241,7 +241,8 @@ Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
 }
 
 Task<StatusOr<Scrubber::Step>> Scrubber::RunStep(SegmentId segment, uint64_t first_block) {
-  Step step{.end_block = first_block};
+  Step step = co_await ScrubLostRun(segment, first_block);
+  if (step.end_block != first_block) co_return step;
   PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
                             co_await VerifyRecords(segment, step));
   if (!damaged.empty()) co_await RestoreDamaged(segment, std::move(damaged), step);
@@ -255,6 +256,23 @@ Task<StatusOr<Scrubber::Step>> Scrubber::RunStep(SegmentId segment, uint64_t fir
         co_await CompareWithPeer(segment, entry.store, {first_block, step.end_block}, step);
     if (!status.ok()) step.is_compared = false;
   }
+  co_return step;
+}
+
+Task<Scrubber::Step> Scrubber::ScrubLostRun(SegmentId segment, uint64_t first_block) {
+  Step step{.end_block = first_block};
+  Replica* replica = FindMember(segment);
+  if (replica == nullptr) co_return step;
+  RestoreFailures failures;
+  const BlockRange blocks{first_block, kSegmentBlockLimit};
+  const BlockStore::RangeEnd lost =
+      co_await RestoreLostRun(store_, replica->GetView(), blocks, failures);
+  replica = FindMember(segment);
+  if (lost.record_count == 0 || replica == nullptr) co_return step;
+  replica->StartBlockRepair({first_block, lost.end});
+  step.end_block = lost.end;
+  step.damaged_block_count = lost.record_count;
+  if (replica->IsCurrent()) step.unrestored_block_count = lost.record_count;
   co_return step;
 }
 

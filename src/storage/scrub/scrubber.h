@@ -52,6 +52,8 @@ class Scrubber {
 
   // Scrubs a non-empty range from `first_block`. Fails if the replica is gone or the device failed.
   Task<StatusOr<Step>> RunStep(SegmentId segment, uint64_t first_block);
+  // Calls RestoreLostRun. Returns a step without blocks unless a lost run remains.
+  Task<Step> ScrubLostRun(SegmentId segment, uint64_t first_block);
   // Each extends or completes `step`. VerifyRecords returns the damaged records.
   Task<StatusOr<std::vector<BlockRecord>>> VerifyRecords(SegmentId segment, Step& step);
   Task<> RestoreDamaged(SegmentId segment, std::vector<BlockRecord> damaged, Step& step);

@@ -127,6 +127,62 @@ TEST_F(SparseLeafTest, DiffSearchesOnlyAFewTimesForALeafThatEveryReplicaHasLost)
   EXPECT_TRUE(HasReached("repair.unrestored"));
 }
 
+// storage-0 has lost leaves with millions of lost records, nearly all of which were holes.
+class LostRunRepairTest : public PagedIndexDamageTest {
+ protected:
+  static constexpr uint64_t kSize = kGiB;
+  // Odd, so that both segments have data.
+  static constexpr uint64_t kWriteStride = 2049 * kBlockSize;
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(PagedIndexDamageTest::SetUp());
+    ASSERT_OK(
+        cluster_.CallAdmin("resize_disk", fmt::format("name: 'large' size_bytes: {}", kSize)));
+    simulation_.RunFor(1s);
+    for (uint64_t offset = 0; offset < kSize; offset += kWriteStride) {
+      ASSERT_OK(WriteLargeDisk(offset));
+      if (offset / kWriteStride % 2 == 0) continue;
+      ASSERT_OK(cluster_.CallAdmin("create_snapshot",
+                                   fmt::format("disk: 'large' snapshot: 's{}'", offset)));
+    }
+    ASSERT_OK(RestartFirstServer());
+    for (const blockstore::StoredLeaf& leaf : blockstore::FindStoredLeaves(drive_))
+      blockstore::DestroyLeaf(drive_, leaf);
+  }
+
+  // Reads each written block and its neighbors from storage-0.
+  void ExpectRestoredContent() {
+    GetStorage(1).Kill();
+    for (uint64_t offset = 0; offset < kSize; offset += kWriteStride) {
+      const DiskRequest read{RequestKind::kRead, offset - std::min(offset, kBlockSize),
+                             3 * kBlockSize};
+      ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", read, 1s));
+    }
+  }
+};
+
+TEST_F(LostRunRepairTest, HolesAreRestoredByRanges) {
+  for (const auto& [source, destination] : {std::pair(0, 1), std::pair(1, 0)})
+    network_.SetLinkLatency(GetStorage(source).GetName(), GetStorage(destination).GetName(), 10ms);
+  ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'large'"));
+  ASSERT_TRUE(HasReached("blockstore.leaf_lost"));
+  simulation_.RunFor(3s);
+  ExpectRestoredContent();
+}
+
+TEST_F(LostRunRepairTest, HolesAreNotListedWhileThePeerIsDown) {
+  GetStorage(1).Kill();
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("large", {RequestKind::kRead, 0}));
+  // The scrub of the metadata finds the other leaves.
+  simulation_.RunFor(65s);
+  EXPECT_TRUE(HasReached("repair.lost_run_skipped"));
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ExpectRestoredContent();
+}
+
 class SlowDeviceLoadTest : public Scenario {
  protected:
   // Defragmentation starts no step before `idle_time`.

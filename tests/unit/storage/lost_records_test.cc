@@ -114,5 +114,19 @@ TEST_F(LostRecordsTest, SpareWithATombstoneRestoresAHole) {
   EXPECT_EQ(Resolve(), Outcome::kHole);
 }
 
+TEST_F(LostRecordsTest, UniformPartEndsAtEachDifferenceOfTheInput) {
+  witness_.ranges = {{0, 95}};
+  witness_.records.records = {{10, 1, RecordKind::kData, 77}};
+  witness_.zero_runs = {{{20, 25}, 1}};
+  witness_.changes = {{{3, 5}, {30, 35}, 1}};
+  witness_.progress.gap = Gap{.copy_cursor = 45, .delta_cursor = 40};
+  target_.changes = {{{3, 95}, {50, 55}, 1}};
+  target_.progress.gap = Gap{.copy_cursor = 65, .delta_cursor = 60};
+  std::vector<uint64_t> ends;
+  for (uint64_t block = 0; block < 100; ends.push_back(block))
+    block = FindUniformEnd(target_, witness_, {block, 100});
+  EXPECT_EQ(ends, (std::vector<uint64_t>{10, 11, 20, 25, 30, 35, 40, 45, 50, 55, 60, 65, 95, 100}));
+}
+
 }  // namespace
 }  // namespace petal
