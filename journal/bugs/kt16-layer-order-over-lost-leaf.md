@@ -1,13 +1,22 @@
-# KT16: mutations out of layer order give wrong content over a lost leaf (open)
+# KT16: mutations out of layer order gave wrong content over a lost leaf
 
 **Found by** the block store's crash test, and an audit (by a model) of relaxed tests.
 
-**Symptom.** After a leaf is lost, a write below an earlier record of its block becomes visible. With mutations in any layer, 8 of 1,500 seeds differ from the model.
-No case is known in which replication makes such a mutation.
+**Symptom.** After a leaf was lost, a write below an earlier record of its block became visible. No case is known in which replication makes such a mutation.
 
-**Cause.** One lost record stands for a whole layer group. The store cannot tell a permitted write into a deleted snapshot's layer from one below an unknown record.
+**Cause.** One lost record stands for a whole layer group, and lies in its lowest layer. A mutation of a deleted layer replaced it, although the unknown record could be higher.
 
-**Tried.** An install that ends within a group kept a lost record above itself. With only that order allowed again, 7 of 5,000 seeds still differed from the model, for a reason that is not known. The change was dropped.
-Keeping a lost record above such a write was rejected: it would make permitted, acknowledged writes unreadable.
+**Fix.** The store refuses that mutation (`CheckLayerOrder`). The leaf's summary, which is in the log, has the highest layer of its records, and now keeps it while the leaf has damage.
+A mutation that ends within a layer group, below that layer, first reads the leaf, and fails if its group shows a lost record.
 
-**Test.** The expected failure `LostLeafBugTest.KnownBugWriteBelowARecordOfALostLeafBecomesVisible`.
+Replication needs no such mutation. The layers of an owner's writes only grow, so a write into the layer of a cancelled snapshot is at the highest layer, and is admitted.
+Repair ends its installs between groups (`Repairer::ListReplacedParts`). If a replica did refuse a write, the owner would repeat it until the record is restored.
+
+**What failed.** Keeping a lost record above such a write would make permitted, acknowledged writes unreadable.
+
+**What remains a rule for callers.** A lost record that was copied from another store carries no highest layer. Without a lost leaf too, a write below a higher record becomes
+visible once compaction has moved that record down, or below a trim that left no tombstone.
+
+**Cost.** Such a mutation waits for a read of its leaves.
+
+**Tests.** `LostLeafTest.MutationBelowARecordOfALostLeafIsRefused`, `LostLeafTest.WriteInADeletedLayerReplacesALostRecord` and `CrashTest.MutationsInAnyLayerShowNoWrongContentOverLostLeaves`.

@@ -8,6 +8,7 @@
 #include "blockstore/index/index_flusher.h"
 #include "blockstore/index/index_queries.h"
 #include "blockstore/index/layer_groups.h"
+#include "blockstore/index/layer_order.h"
 #include "blockstore/index/orphan_reclaimer.h"
 #include "blockstore/index/replica_queries.h"
 #include "blockstore/index/snapshot_queries.h"
@@ -180,6 +181,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
+    PETAL_RETURN_IF_ERROR(CheckLayers(segment, blocks, {stamp.layer, stamp.layer + 1}));
     PETAL_RETURN_IF_ERROR(space_.AdmitRecords(segment, blocks, {stamp.layer, stamp.layer + 1},
                                               {count, count}, IsDeferrable(&stamp)));
     BeginWriteRecord(RecordType::kWrite, segment, stamp);
@@ -197,6 +199,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
+    PETAL_RETURN_IF_ERROR(CheckLayers(segment, blocks, {stamp.layer, stamp.layer + 1}));
     PETAL_RETURN_IF_ERROR(space_.AdmitZero(segment, blocks, stamp.layer, IsDeferrable(&stamp)));
     BeginWriteRecord(RecordType::kZero, segment, stamp);
     AppendValues(record_, blocks);
@@ -396,6 +399,10 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     CommitRecord();
   }
 
+  Status CheckLayers(SegmentId segment, BlockRange blocks, LayerRange layers) {
+    return CheckLayerOrder(pager_, segment, state_.GetReplica(segment), blocks, layers);
+  }
+
   bool IsDeferrable(const WriteStamp* stamp) const {
     return keeps_replaced_blocks_ && stamp != nullptr && stamp->is_deferrable;
   }
@@ -415,6 +422,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
                         uint8_t flags) {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
+    PETAL_RETURN_IF_ERROR(CheckLayers(segment, blocks, layers));
     const uint64_t damaged_count =
         std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
     const uint64_t whiteout_count =

@@ -22,6 +22,17 @@ ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
   return bytes;
 }
 
+// A kLost record lies in the lowest layer of its group, but may stand for a higher record. So the
+// new `summary` of `blocks` keeps the highest layer of their present leaves while they have damage.
+void KeepHighestLayer(const LeafDirectory& directory, BlockRange blocks, LeafSummary& summary) {
+  if (!summary.HasFlag(LeafSummary::kDamageFlag)) return;
+  directory.VisitLeaves(blocks, [&summary](const LeafEntry& entry) {
+    summary.highest_layer =
+        std::max(summary.highest_layer, entry.leaf->header.summary.highest_layer);
+    return true;
+  });
+}
+
 }  // namespace
 
 size_t LeafWriter::GetMaxLeafSize(BlockRange blocks) const {
@@ -97,6 +108,7 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
     if (!only_widens_summary)
       summary = {.stored_data_block_count = summary.stored_data_block_count};
     summary.AddPages(index, only_widens_summary ? mutation.blocks : entry.blocks);
+    KeepHighestLayer(replica.leaves, entry.blocks, summary);
   };
   for (const PendingMutation& pending : replica.leaves.GetPendingMutations()) {
     if (!AreOverlapping(pending.mutation.blocks, entry.blocks)) continue;
@@ -262,6 +274,7 @@ void LeafWriter::CommitLeaves(SegmentId segment, std::span<const NewLeaf> leaves
     LeafHeader header = {.version_bound =
                              EncodeVersionBound(state_.GetReplica(segment).progress.last)};
     header.summary.AddPages(leaf.index, leaf.blocks);
+    KeepHighestLayer(state_.GetReplica(segment).leaves, leaf.blocks, header.summary);
     header.summary.data_block_count = leaf.index.GetDataBlockCount();
     header.summary.stored_data_block_count = static_cast<uint16_t>(header.summary.data_block_count);
     if (locations.empty() || !NeedsBlock(leaf.blocks, leaf.bytes.size())) {

@@ -211,6 +211,14 @@ TEST(CrashTest, LostLeavesNeitherChangeOtherBlocksNorLeakSpace) {
                  "checkpoint_finished", "hidden_records_collected"});
 }
 
+TEST(CrashTest, MutationsInAnyLayerShowNoWrongContentOverLostLeaves) {
+  const auto run_seed = [](RandomWorkload& workload) {
+    workload.AllowAnyEndLayer();
+    RunLeafLossSeed(workload);
+  };
+  RunSeeds(60, run_seed, /*uses_intent_log=*/false, RandomWorkload::IndexMode::kPaged);
+}
+
 TEST(CrashTest, DamageNeverYieldsOlderData) {
   RunSeeds(400, RunDamageSeed);
   ExpectCovered({"damage_tolerated", "damage_refused", "superblock_repaired"});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/store_fixture.h"
 
@@ -20,16 +18,37 @@ class LostLeafTest : public StoreFixture {
   }
 };
 
-// RecordKind::kLost forbids that order, but the store does not refuse it.
-TEST_F(LostLeafTest, KnownBugWriteBelowARecordOfALostLeafBecomesVisible) {
+TEST_F(LostLeafTest, MutationBelowARecordOfALostLeafIsRefused) {
   GetStore().SetLayers(kSegment, {.head = 1});
   ASSERT_EQ(WriteDurably(0, MakeBlocks(1, 1000), /*layer=*/1), absl::OkStatus());
   ASSERT_NO_FATAL_FAILURE(DestroyLeaves());
-  ASSERT_EQ(ReadValue(0, /*layer=*/1), std::nullopt);
+  // The loss is unknown in the first round, and durable in the second.
+  for (int round = 0; round < 2; ++round) {
+    Write(0, MakeBlocks(9000), /*layer=*/0).IgnoreError();
+    ASSERT_EQ(ReadValue(0, /*layer=*/1), std::nullopt);
+    for (const Status& status :
+         {Write(0, MakeBlocks(9000), /*layer=*/0), GetStore().Zero(kSegment, MakeStamp(0), {0, 1}),
+          GetStore().Install(kSegment, {0, 1}, {0, 1}, {}, {}, /*log_change=*/false)})
+      EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+    EXPECT_EQ(ReadValue(0, /*layer=*/1), std::nullopt);
+    ASSERT_EQ(WriteDurably(1, MakeBlocks(9001), /*layer=*/1), absl::OkStatus());
+    ASSERT_EQ(GetStore().Install(kSegment, {1, 2}, {}, {}, {}, /*log_change=*/false),
+              absl::OkStatus());
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+  }
+}
 
-  WriteDurably(0, MakeBlocks(9000), /*layer=*/0).IgnoreError();
-  const uint64_t value = ReadValue(0, /*layer=*/1).value_or(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 1), "9000");
+// An owner continues in its layer until it learns of a snapshot, which may have been cancelled.
+TEST_F(LostLeafTest, WriteInADeletedLayerReplacesALostRecord) {
+  GetStore().SetLayers(kSegment, {.head = 1});
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(1, 1000), /*layer=*/1), absl::OkStatus());
+  GetStore().SetLayers(kSegment, {.head = 2});
+  ASSERT_NO_FATAL_FAILURE(DestroyLeaves());
+  for (uint64_t block = 0; block < 2; ++block) {
+    ASSERT_EQ(Write(block, MakeBlocks(9000), /*layer=*/1), absl::OkStatus());
+    EXPECT_EQ(ReadValue(block, /*layer=*/2), 9000);
+  }
 }
 
 // The leaves of blocks [0, kEndBlock) are lost below 128 snapshots.

@@ -77,7 +77,7 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
   const Layer head = GetReplica(segment).layers.head;
   return {{1, last.sequence + 1},
           last,
-          keeps_layer_order_ || random_.DrawChance(0.9)
+          (keeps_layer_order_ && !allows_any_end_layer_) || random_.DrawChance(0.9)
               ? head
               : static_cast<Layer>(random_.DrawBelow(head + 2))};
 }
@@ -132,6 +132,15 @@ void RandomWorkload::ConfirmMutations(uint64_t count) {
   }
 }
 
+bool RandomWorkload::IsLayerOrderError(const Status& status, SegmentId segment,
+                                       Layer last_layer) const {
+  if (index_mode_ != IndexMode::kPaged || GetReplica(segment).layers.IsLive(last_layer))
+    return false;
+  return absl::IsUnavailable(status) ||
+         (absl::IsFailedPrecondition(status) &&
+          GetCoverageCounts()["blockstore.leaf_lost"] > initial_lost_leaf_count_);
+}
+
 bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_count) {
   const StoreUsage usage = host_.GetStore().GetUsage();
   if (absl::IsResourceExhausted(status)) {
@@ -147,14 +156,21 @@ bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_co
   return status.ok();
 }
 
+bool RandomWorkload::OverlapsTrimWithoutGap(SegmentId segment, BlockRange blocks) {
+  return std::ranges::any_of(trims_without_gap_[segment],
+                             [&](BlockRange trim) { return AreOverlapping(trim, blocks); });
+}
+
 void RandomWorkload::Write(SegmentId segment) {
   const WriteStamp stamp = DrawStamp(segment);
   const BlockRange blocks = DrawBlocks(max_write_blocks_);
-  const std::string data = MakeBlocks(next_value_, blocks.GetCount());
-  if (!CheckAdmission(host_.GetStore().Write(segment, stamp, blocks.begin, AsBytes(data)),
-                      blocks.GetCount())) {
+  if (keeps_layer_order_ && stamp.layer < GetReplica(segment).layers.head &&
+      OverlapsTrimWithoutGap(segment, blocks))
     return;
-  }
+  const std::string data = MakeBlocks(next_value_, blocks.GetCount());
+  const Status status = host_.GetStore().Write(segment, stamp, blocks.begin, AsBytes(data));
+  if (IsLayerOrderError(status, segment, stamp.layer) || !CheckAdmission(status, blocks.GetCount()))
+    return;
   ModelRecords written;
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
     written[{block, stamp.layer}] = MakeDataRecord(segment, block, next_value_++);
@@ -167,6 +183,7 @@ void RandomWorkload::Zero(SegmentId segment) {
   BlockRange blocks = DrawBlocks(random_.DrawChance(removal_probability_ / 4) ? block_limit_ : 8);
   if (random_.DrawChance(0.05)) blocks.end = blocks.begin;
   const Status status = host_.GetStore().Zero(segment, stamp, blocks);
+  if (IsLayerOrderError(status, segment, stamp.layer)) return;
   if (host_.GetOptions().log_block_count != 0 &&
       !CheckAdmission(status, kTombstoneReserveBlockCount))
     return;
@@ -184,9 +201,8 @@ void RandomWorkload::Install(SegmentId segment) {
   if (random_.DrawChance(0.3)) layers.end = layers.begin + random_.DrawBetween(1, 3);
   if (keeps_layer_order_) {
     layers.begin = GetLayerGroup(replica.layers, std::min(layers.begin, replica.layers.head)).begin;
-    layers.end = GetLayerGroup(replica.layers, layers.end - 1).end;
-    const auto overlaps = [&](BlockRange trim) { return AreOverlapping(trim, blocks); };
-    if (std::ranges::any_of(trims_without_gap_[segment], overlaps)) layers.end = LayerRange().end;
+    if (!allows_any_end_layer_) layers.end = GetLayerGroup(replica.layers, layers.end - 1).end;
+    if (OverlapsTrimWithoutGap(segment, blocks)) layers.end = LayerRange().end;
   }
   const Layer max_layer = replica.layers.head + (keeps_layer_order_ ? 0 : 1);
   ModelRecords installed;
@@ -211,6 +227,7 @@ void RandomWorkload::Install(SegmentId segment) {
   const bool log_change = random_.DrawChance(0.5);
   const Status status =
       host_.GetStore().Install(segment, blocks, layers, set.records, AsBytes(set.data), log_change);
+  if (IsLayerOrderError(status, segment, layers.end - 1)) return;
   if (!CheckAdmission(status, set.data.size() / kBlockSize)) return;
   RecordMutation([=](ModelStore& model) {
     model.replicas[segment].Install(blocks, layers, installed, log_change);

@@ -23,6 +23,8 @@ class RandomWorkload {
   void AllowDamage() { is_damage_allowed_ = true; }
   // From now on, mutations keep to the order of layers that RecordKind::kLost relies on.
   void KeepLayerOrder() { keeps_layer_order_ = true; }
+  // Despite KeepLayerOrder, writes may be in any layer, and installs may end in any.
+  void AllowAnyEndLayer() { allows_any_end_layer_ = true; }
   // From now on, RunOperations calls BlockStore::EnableReplacedBlocks.
   void KeepReplacedBlocks() { keeps_replaced_blocks_ = true; }
   // From now on, RunOperations calls BlockStore::EnableCommitPairs.
@@ -50,7 +52,10 @@ class RandomWorkload {
 
   void RecordMutation(Mutation mutation);
   void ConfirmMutations(uint64_t count);
+  // Returns whether `status` is from CheckLayerOrder, for a mutation up to `last_layer`.
+  bool IsLayerOrderError(const Status& status, SegmentId segment, Layer last_layer) const;
   bool CheckAdmission(const Status& status, uint64_t data_block_count);
+  bool OverlapsTrimWithoutGap(SegmentId segment, BlockRange blocks);
   void Write(SegmentId segment);
   void Zero(SegmentId segment);
   void Install(SegmentId segment);
@@ -74,6 +79,7 @@ class RandomWorkload {
   const uint64_t initial_lost_leaf_count_ = GetCoverageCounts()["blockstore.leaf_lost"];
   bool is_damage_allowed_ = false;
   bool keeps_layer_order_ = false;
+  bool allows_any_end_layer_ = false;
   bool keeps_replaced_blocks_ = false;
   bool uses_commit_pairs_ = false;
   // Repair installs nothing below these trims, whose tombstones depend on the records below them.

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "blockstore/index/index_pager.h"
+
+namespace petal::blockstore {
+
+// Admits a mutation of `blocks` and `layers`. Fails with FailedPrecondition if `layers` end within
+// a layer group, and it would replace a kLost record that may stand for a record above them. Fails
+// with Unavailable while it reads the leaves that decide that.
+Status CheckLayerOrder(IndexPager& pager, SegmentId segment, const Replica& replica,
+                       BlockRange blocks, LayerRange layers);
+
+}  // namespace petal::blockstore
