@@ -1,5 +1,6 @@
 #include "blockstore/space/block_mover.h"
 
+#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -11,6 +12,8 @@ namespace {
 
 // A request that arrives meanwhile waits for at most this many reads.
 constexpr size_t kMaxReadDepth = 32;
+// Above the Defragmenter's target for a step, so a device that meets it gets whole steps.
+constexpr Duration kMaxTransferTime = 20ms;
 
 // Compaction may have changed the layer of the record since the move was planned.
 std::optional<Layer> FindLayer(IndexPager& pager, const BlockMove& move) {
@@ -28,6 +31,25 @@ std::optional<Layer> FindLayer(IndexPager& pager, const BlockMove& move) {
 }  // namespace
 
 Task<> BlockMover::MoveBlocks(std::span<const BlockMove> moves) {
+  while (!moves.empty()) {
+    const size_t count = std::min(moves.size(), transfer_size_);
+    const Time start_time = io_.loop.GetTime();
+    co_await TransferBlocks(moves.first(count));
+    AdaptTransferSize(count, io_.loop.GetTime() - start_time);
+    moves = moves.subspan(count);
+  }
+}
+
+void BlockMover::AdaptTransferSize(size_t move_count, Duration duration) {
+  if (duration > kMaxTransferTime) {
+    transfer_size_ = move_count * kMaxTransferTime / (2 * duration);
+  } else if (duration < kMaxTransferTime / 2 && move_count == transfer_size_) {
+    transfer_size_ *= 2;
+  }
+  transfer_size_ = std::clamp(transfer_size_, kMinTransferSize, kMaxTransferSize);
+}
+
+Task<> BlockMover::TransferBlocks(std::span<const BlockMove> moves) {
   co_await ReadBlocks(moves);
   std::vector<IndexPin> pins = co_await LoadIndex(moves);
   CommitMoves(moves);

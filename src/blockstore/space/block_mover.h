@@ -16,6 +16,7 @@ struct BlockMove {
 };
 
 // Copies data to other locations of the device. No read, change log or peer can see a move.
+// A request may wait for a whole transfer, so a slow device gets few moves in each.
 class BlockMover {
  public:
   // Applies a kRelocate record and appends it to the log.
@@ -31,6 +32,12 @@ class BlockMover {
   Task<> MoveBlocks(std::span<const BlockMove> moves);
 
  private:
+  static constexpr size_t kMinTransferSize = 2;
+  static constexpr size_t kMaxTransferSize = BlockStore::kMaxTransferBlocks;
+
+  // Reads and commits `moves`, and waits until they are durable.
+  Task<> TransferBlocks(std::span<const BlockMove> moves);
+  void AdaptTransferSize(size_t move_count, Duration duration);
   // Reads the data of moves[i] into block i of buffer_, and sets is_block_read_[i].
   Task<> ReadBlocks(std::span<const BlockMove> moves);
   // Loads the index of the moves, as far as that succeeds.
@@ -42,6 +49,7 @@ class BlockMover {
   FreeSpaceMap& free_space_;
   LogWriter& log_;
   CommitFunction commit_;
+  size_t transfer_size_ = io_.device.HasBandwidthLimit() ? kMinTransferSize : kMaxTransferSize;
   BlockBuffer buffer_;
   // False for the blocks of a failed read, whose bytes in buffer_ are indeterminate.
   std::vector<bool> is_block_read_;

@@ -1,7 +1,5 @@
 // The effect of a device's damaged index and background work on requests.
 
-#include <gtest/gtest-spi.h>
-
 #include "blockstore/device_format.h"
 #include "simulation/checker/stored_leaves.h"
 #include "simulation/scenarios/open_loop.h"
@@ -193,14 +191,14 @@ class SlowDeviceLoadTest : public Scenario {
                   .block_store = {.idle_time = idle_time}}) {}
 };
 
-TEST_F(SlowDeviceLoadTest, KnownBugDefragmentationStallsRequests) {
+TEST_F(SlowDeviceLoadTest, DefragmentationDoesNotStallRequests) {
   OpenLoop load(simulation_, cluster_, {"disk"}, kDiskSize, /*requests_per_second=*/100);
   const auto has_moved_stripes = [] {
     return GetCoverageCounts()["blockstore.stripe_defragmented"] >= 4;
   };
   ASSERT_TRUE(simulation_.RunUntil(has_moved_stripes, 10min));
   ASSERT_OK(load.Stop());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(load.GetWorstLatencyMs(), 40), "GetWorstLatencyMs");
+  EXPECT_LT(load.GetWorstLatencyMs(), 40);
 }
 
 class MetadataScrubLoadTest : public SlowDeviceLoadTest {
