@@ -8,8 +8,9 @@
 
 **Fix.** That limit now applies to the used space alone, and the allowances only have to fit below 99.5%.
 
-**What remains.** The pause now begins at 94.5%, while copies may fill a device to 97%. Smaller allowances would end it, at the price of more reservations for ordinary writes.
+**What remains.** The pause now begins at 94.5%, while copies may fill a device to 97%. Allowances of 2.5% end it, and were tried. More ordinary writes then need a reservation, and wait for space where they are now admitted at once:
+`GrantedSpaceTest.MergeLeavesTheSpaceOfAnAdmittedWrite` waited for over 30 s. That is worse than a pause of 7.5 s, so the change was dropped.
 
 **Cost.** If the gateways use all of their allowances, spares and urgent repair find up to 1.5% less space.
 
-**Test.** Seed 23 of `simulator_seeds`. What remains has none.
+**Test.** Seed 23 of `simulator_seeds`. What remains is the expected failure `FullMirrorTest.KnownBugCopyWaitsForAnUnusedAllowance`.

@@ -349,6 +349,33 @@ class FullMirrorTest : public FullSpareTest {
   FullMirrorTest() : FullSpareTest(/*storage_count=*/2) {}
 };
 
+TEST_F(FullMirrorTest, KnownBugCopyWaitsForAnUnusedAllowance) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk",
+                               fmt::format("name: 'large' slot_count: 2 size_bytes: {}", kGiB)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0'"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", {RequestKind::kWrite, 0, 12 * kMiB}));
+  // The sync is slow until the gateway has an allowance.
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 40ms);
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  const auto get_percentage = [](const StorageNode& node) {
+    const StoreUsage usage = GetStore(node).GetUsage();
+    return 100 * static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+  };
+  const double missing_percentage = get_percentage(*left_) - get_percentage(*right_);
+  ASSERT_NO_FATAL_FAILURE(FillStore(*right_, 96.5 - missing_percentage));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_LT(get_percentage(*right_), 80);
+
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 10us);
+  const auto is_copied = [&] { return get_percentage(*right_) > 96.4; };
+  const bool has_no_pause = simulation_.RunUntil(is_copied, 2s);
+  ASSERT_GT(get_percentage(*right_), 94);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_pause), "has_no_pause");
+  EXPECT_TRUE(simulation_.RunUntil(is_copied, 10s));
+}
+
 // The parameter is the length of a write, within or beyond the gateway's allowance.
 class AdmittedWriteTest : public FullMirrorTest, public ::testing::WithParamInterface<uint64_t> {};
 
