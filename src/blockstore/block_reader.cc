@@ -175,6 +175,7 @@ bool BlockReader::ContinueReading(Request& request) {
     request.separate_transfers.pop_back();
     request.transfer_time = loop_.GetTime();
     Slot& slot = FindSlot(request, transfer.buffer_index);
+    slot.is_read_separately = true;
     slot.has_read_error =
         slow_errors_.SkipRead(transfer.location, slot.entry.checksum, request.transfer_time);
     if (!slot.has_read_error) SubmitTransfer(request, transfer);
@@ -208,24 +209,32 @@ void BlockReader::SplitTransfer(Request& request, Transfer transfer) {
 
 void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
                                  const Status& status) {
-  if (!status.ok() || !slow_errors_.IsEmpty()) {
-    Slot& first = FindSlot(request, buffer_index);
-    const Location location = first.entry.location;
-    if (status.ok()) {
-      slow_errors_.RecordSuccess(location, count);
-    } else {
-      slow_errors_.RecordError(location, count, first.entry.checksum, request.transfer_time,
-                               loop_.GetTime());
-      if (count == 1) {
-        first.has_read_error = true;
-        if (on_damage_) ProbeDevice(request, first);
-      } else {
-        MarkCovered("blockstore.read_retried_by_block");
-        SplitTransfer(request, {location, buffer_index, count});
-      }
-    }
+  if (!status.ok()) {
+    HandleReadError(request, FindSlot(request, buffer_index), count);
+  } else if (!slow_errors_.IsEmpty()) {
+    slow_errors_.RecordSuccess(FindSlot(request, buffer_index).entry.location, count);
   }
   FinishRead(request);
+}
+
+void BlockReader::HandleReadError(Request& request, Slot& first, uint32_t count) {
+  const Location location = first.entry.location;
+  // A controller's reset fails all reads in flight, which tells nothing about their blocks.
+  const bool is_concurrent_error = count == 1 && !first.is_read_separately &&
+                                   last_error_time_ >= request.transfer_time &&
+                                   last_error_location_ != location;
+  last_error_time_ = loop_.GetTime();
+  last_error_location_ = location;
+  if (!is_concurrent_error) {
+    slow_errors_.RecordError(location, count, first.entry.checksum, request.transfer_time,
+                             last_error_time_);
+  }
+  if (count > 1 || is_concurrent_error) {
+    MarkCovered("blockstore.read_retried_by_block");
+    return SplitTransfer(request, {location, first.buffer_index, count});
+  }
+  first.has_read_error = true;
+  if (on_damage_) ProbeDevice(request, first);
 }
 
 void BlockReader::ProbeDevice(Request& request, Slot& slot) {

@@ -42,6 +42,7 @@ class BlockReader {
     // read covers the slots on both sides. FinishRequest then moves it.
     uint32_t buffer_index = 0;
     bool is_on_device = false;
+    bool is_read_separately = false;
     bool has_read_error = false;
     // After that error, the device could not read its superblock either.
     bool is_device_failing = false;
@@ -92,6 +93,7 @@ class BlockReader {
   void SubmitTransfer(Request& request, Transfer transfer);
   void FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
                       const Status& status);
+  void HandleReadError(Request& request, Slot& first, uint32_t count);
   // Sets `slot.is_device_failing`, as one more pending read of `request`.
   void ProbeDevice(Request& request, Slot& slot);
   void FinishRead(Request& request);
@@ -106,6 +108,9 @@ class BlockReader {
   Device& device_;
   const LogWriter& log_;
   SlowReadErrors slow_errors_;
+  // Of the last device read that has failed.
+  Time last_error_time_ = Time::min();
+  Location last_error_location_ = 0;
   BlockStore::DamageHandler on_damage_;
   std::list<Request> requests_;  // Oldest first.
   std::list<Request> spare_requests_;

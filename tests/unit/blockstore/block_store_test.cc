@@ -243,6 +243,26 @@ TEST_F(BlockStoreTest, ReadErrorsOfTheWholeDeviceAreNoDamage) {
   EXPECT_EQ(damaged_count, 3);
 }
 
+TEST_F(BlockStoreTest, ReadsThatAResetFailsTogetherAreRepeated) {
+  constexpr uint64_t kReadCount = 64;
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, kReadCount)).ok());
+  int damaged_count = 0;
+  GetStore().SetDamageHandler([&](uint32_t, uint32_t) { ++damaged_count; });
+  SimulatedDrive& drive = host.GetDrive();
+  drive.GetOptions() = {.min_latency = 500ms, .max_latency = 500ms, .read_error_probability = 1};
+  uint64_t success_count = 0;
+  for (uint64_t block = 0; block < kReadCount; ++block) {
+    GetStore().Read(kSegment, 0, {block, block + 1},
+                    [&](const Status& status, ByteSpan) { success_count += status.ok() ? 1 : 0; });
+  }
+  ASSERT_TRUE(host.GetSimulation().RunUntil(
+      [&] { return drive.GetCounters().error_count == kReadCount; }, 1s));
+  drive.GetOptions() = {};
+  host.GetSimulation().RunFor(1s);
+  EXPECT_GE(success_count, kReadCount - 1);
+  EXPECT_LE(damaged_count, 1);
+}
+
 // The kernel merges concurrent reads of adjacent blocks, and they then fail together.
 TEST_F(BlockStoreTest, NeighboursOfAnUnreadableBlockAreReadOneAtATime) {
   ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 8)).ok());
