@@ -145,7 +145,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
           return spdlog::warn("metadata server {} does not support feature level {}; upgrade it",
                               channel.GetPeer().name(), state_.feature_level);
         }
-        log_->ReceiveMessage(AsStringView(body));
+        channel.GetPeer().feature_level() < kFeatureLevelV06
+            ? log_->ReceiveLegacyMessage(AsStringView(body))
+            : log_->ReceiveMessage(AsStringView(body));
       }
     };
     const auto on_closed = [this](Channel& channel, const Status&) {

@@ -62,6 +62,7 @@ std::string Context::EncodeMessage(Message message) const {
   *header.mutable_history() = store.GetDurableHistory();
   *header.mutable_recorded_histories() = store.GetState().recorded_histories();
   if (store.GetState().has_doubt()) *header.mutable_doubt() = store.GetState().doubt();
+  if (header.doubt().is_latest_on_host()) header.mutable_doubt()->clear_may_be_old_image();
   return message.SerializeAsString();
 }
 

@@ -81,12 +81,14 @@ void Member::TakeNewIdentity() {
   leader_.Stop();
 }
 
-void Member::ReceiveMessage(std::string_view bytes) {
+void Member::HandleMessage(std::string_view bytes, bool is_legacy) {
   Message message;
   if (HasStopped() || context_.store.IsBacklogged() ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
+  if (message.header().doubt().is_latest_on_host())
+    message.mutable_header()->mutable_doubt()->set_may_be_old_image(true);
   const Header& header = message.header();
   if (header.address().empty() || header.address() == context_.options.address) return;
   if (context_.HasGroup() && header.group_id() != 0 &&
@@ -96,7 +98,7 @@ void Member::ReceiveMessage(std::string_view bytes) {
   const bool is_from_group = context_.HasGroup() && header.group_id() != 0;
   if (is_from_group && HasForkedLog(header)) return ReportForkedLog(header);
   if (is_from_group) ObserveHeader(header);
-  UpdateDoubt(message);
+  UpdateDoubt(message, is_legacy);
   if (is_from_group) DispatchGroupMessage(message);
   if (message.has_probe()) HandleProbe(header, message.probe());
   if (message.has_probe_reply()) {
@@ -155,7 +157,7 @@ void Member::ObserveHeader(const Header& header) {
   }
 }
 
-void Member::UpdateDoubt(const Message& message) {
+void Member::UpdateDoubt(const Message& message, bool is_legacy) {
   const Header& header = message.header();
   if (header.has_doubt()) {
     const bool is_from_leader =
@@ -168,10 +170,13 @@ void Member::UpdateDoubt(const Message& message) {
     if (!context_.IsSelfListed()) context_.store.RecordNewIdentity();
   } else if (!IsProven() && message.has_accept() && context_.IsVoter() &&
              message.accept().ballot() == context_.GetPromised() &&
-             header.chosen_slot() == context_.GetChosenSlot() &&
-             message.accept().voter_boot_nonce() ==
-                 context_.store.GetState().history().boot_nonce()) {
-    MarkProven();
+             header.chosen_slot() == context_.GetChosenSlot()) {
+    const MemberState& state = context_.store.GetState();
+    // A legacy leader names no boot, and already serves with this member's vote.
+    if (is_legacy ? !state.doubt().is_old_image()
+                  : message.accept().voter_boot_nonce() == state.history().boot_nonce()) {
+      MarkProven();
+    }
   }
 }
 

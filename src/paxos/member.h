@@ -24,7 +24,12 @@ class Member final : public ReplicatedLog {
 
   Status Recover();
 
-  void ReceiveMessage(std::string_view bytes) override;
+  void ReceiveMessage(std::string_view bytes) override {
+    HandleMessage(bytes, /*is_legacy=*/false);
+  }
+  void ReceiveLegacyMessage(std::string_view bytes) override {
+    HandleMessage(bytes, /*is_legacy=*/true);
+  }
   void ReportConnectionRefused(const std::string& address) override;
   void ReportSilentLeader(const std::string& address) override { election_.SuspectLeader(address); }
   void Propose(std::string command, ProposalCallback on_done) override;
@@ -53,6 +58,7 @@ class Member final : public ReplicatedLog {
   bool HasStopped() const { return context_.store.GetState().has_stopped(); }
   // `is_latest` is that of the StorageImage.
   void RecordRestart(std::optional<bool> is_latest);
+  void HandleMessage(std::string_view bytes, bool is_legacy);
   void HandleOtherGroup(const Header& header);
   // Returns whether the sender has chosen a value that differs from this member's.
   bool HasForkedLog(const Header& header) const;
@@ -60,7 +66,7 @@ class Member final : public ReplicatedLog {
   void ObserveHeader(const Header& header);
   // A log becomes unproven before it depends on an unproven one, and proven once it equals that of
   // a proven leader.
-  void UpdateDoubt(const Message& message);
+  void UpdateDoubt(const Message& message, bool is_legacy);
   void DispatchGroupMessage(const Message& message);
   void HandleProbe(const Header& header, const Probe& probe);
   void SendProbeReply(const std::string& address, const Probe& probe, bool is_boot_recorded);

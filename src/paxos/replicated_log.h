@@ -91,6 +91,8 @@ class ReplicatedLog {
 
   // Ignores a malformed message.
   virtual void ReceiveMessage(std::string_view message) = 0;
+  // For a sender before 0.6.0, which knows no proofs. As a leader it counts as proven.
+  virtual void ReceiveLegacyMessage(std::string_view message) = 0;
   // A hint that the process at `address` has exited, which starts an election early.
   virtual void ReportConnectionRefused(const std::string& address) = 0;
   // A hint that the leader at `address` leaves a client's request unanswered. Unless this member

@@ -1,0 +1,41 @@
+"""Upgraded metadata servers keep the state proven beside a leader of an earlier release."""
+
+import pytest
+
+from local_cluster import LocalCluster, get_release_binary
+from nbd_io import write_pattern
+from test_mixed_releases import find_leader, upgrade_followers
+from test_rolling_upgrade import METADATA, STORAGE, MixedCluster
+from verified_load import DISK_SIZE
+
+
+def test_followers_replace_a_leader_of_0_5_0_beside_a_dead_server(
+        new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
+    mixed.run_old_command("disk", "create", "idle", "--size", DISK_SIZE)
+    leader = upgrade_followers(mixed)
+    for node in (leader, "storage-0"):
+        cluster.stop_node(node)
+    write_pattern(cluster.attach_disk("idle"), seed=1)
+
+
+def test_leader_of_0_6_0_counts_a_killed_member_as_intact(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary("0.6.0"))
+    mixed.run_old_command("disk", "create", "idle", "--size", DISK_SIZE)
+    old_member = upgrade_followers(mixed)
+    new_member, dead_member = (node for node in METADATA if node != old_member)
+    for node in (dead_member, "storage-0"):
+        cluster.stop_node(node)
+    restarted_nodes = [old_member, new_member, *STORAGE[1:]]
+    for _ in range(20):
+        for node in restarted_nodes:
+            cluster.stop_node(node)
+        for node in restarted_nodes:
+            mixed.start_node(node)
+        if find_leader(cluster) == old_member:
+            break
+    else:
+        pytest.fail("the member of 0.6.0 is never elected")
+    write_pattern(cluster.attach_disk("idle"), seed=1)
