@@ -21,6 +21,9 @@ namespace petal {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// The recoveries that only a gateway may know of. A compromised one could otherwise exhaust the
+// epochs.
+constexpr Epoch kMaxLostRecoveryCount = 256;
 
 // Replays a stopped member's log.
 class StateReader final : public paxos::StateMachine {
@@ -163,6 +166,23 @@ Task<Status> WaitForGateways(EventLoop& loop, const StoreSurvey& survey,
       JoinDescriptions({gateways.begin(), gateways.end()})));
 }
 
+// Returns a fence, at least `fence_epoch`, above the positions of the host and of the gateways,
+// which would otherwise refute the recovered state.
+Epoch RaiseFenceEpoch(Epoch fence_epoch, const SurveyedStores& stores,
+                      const pb::HistoryPosition& host_position,
+                      const std::map<std::string, pb::HistoryPosition>& gateway_positions) {
+  const auto raise_above = [&](const pb::HistoryPosition& position) {
+    if (HasInstallation(stores, position.installation_id()))
+      fence_epoch = std::max(fence_epoch, position.stamp().epoch() + kRecoveryEpochGap);
+  };
+  raise_above(host_position);
+  const Epoch max_gateway_epoch = fence_epoch + kMaxLostRecoveryCount * kRecoveryEpochGap;
+  for (const auto& [name, position] : gateway_positions) {
+    if (position.stamp().epoch() <= max_gateway_epoch) raise_above(position);
+  }
+  return fence_epoch;
+}
+
 // Returns the replicas of `store` that the rebuilt `state` omits, because another history has
 // replaced them. Their versions could pass for current ones once the store rejoins the segment.
 pb::RecoveryRequest::Segments ListSupersededReplicas(const GlobalState& state,
@@ -228,11 +248,8 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
 
   const Epoch source_epoch = state.epoch;
   const pb::HistoryPosition host_position = member.change_witness->GetPosition();
-  // The positions in the hosts' memory must not refute the recovered state.
-  const Epoch fence_epoch = std::max(ChooseFenceEpoch(state, stores),
-                                     HasInstallation(stores, host_position.installation_id())
-                                         ? host_position.stamp().epoch() + kRecoveryEpochGap
-                                         : 0);
+  const Epoch fence_epoch = RaiseFenceEpoch(ChooseFenceEpoch(state, stores), stores, host_position,
+                                            survey.GetGatewayPositions());
   const auto rebuild_state = [&](GlobalState& target) {
     return RebuildState(target, stores, fence_epoch, options.layout,
                         survey.BuildOwnerReports(stores));

@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <gtest/gtest-spi.h>
 
+#include <array>
+
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -142,6 +144,26 @@ TEST_F(ColdBackupTest, LastUpdateOfAGatewayStopsTheRecovery) {
   RebootAllMachinesExcept(GetGateway(1));
   StartAllNodes();
   ExpectRecoveryToBeRefused();
+}
+
+TEST_F(ColdBackupTest, RecoveryAdmitsTheGatewaysOfALostRecovery) {
+  RebootAllMachinesExcept(GetGateway(1));
+  const std::array images = {left_->SaveImage(), right_->SaveImage()};
+  const auto recover_without_metadata = [&] {
+    RebootMetadataMachines();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Wipe();
+    for (StorageNode* node : {left_, right_}) node->Start();
+    ASSERT_OK(
+        RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0], {.accepts_data_loss = true}));
+    StartAllNodes();
+  };
+  ASSERT_NO_FATAL_FAILURE(recover_without_metadata());
+  for (StorageNode* node : {left_, right_}) node->PowerOff();
+  left_->RestoreImage(images[0]);
+  right_->RestoreImage(images[1]);
+  ASSERT_NO_FATAL_FAILURE(recover_without_metadata());
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
 }
 
 TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostOfAStoppedMember) {
