@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "protocol/identifiers.h"
+
 namespace petal {
 
 struct GlobalState;
@@ -19,6 +21,8 @@ class ChangeWitness {
   pb::HistoryPosition GetPosition() const;
   // Returns whether `state` belongs to the installation of the position, and lacks that change.
   bool RefutesState(const GlobalState& state) const;
+  // Returns whether this host has been up since the command of `epoch`, or longer.
+  bool HasRunSince(Epoch epoch) const { return first_epoch_ != 0 && first_epoch_ <= epoch; }
 
   // These two keep a position that refutes `state`.
   // Records the last command of the proven `state`, if stores have to learn of it.
@@ -33,6 +37,8 @@ class ChangeWitness {
   std::atomic<uint64_t> installation_id_;
   std::atomic<uint64_t> epoch_;
   std::atomic<uint64_t> term_id_;
+  // The lowest epoch of a proven command since the host has booted.
+  std::atomic<uint64_t> first_epoch_;
 };
 
 }  // namespace petal

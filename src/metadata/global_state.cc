@@ -385,6 +385,18 @@ void GlobalState::RememberRequest(pb::RequestRecord record) {
   if (feature_level >= kFeatureLevelV07) AppendRequestRecord(request_records, std::move(record));
 }
 
+const pb::GatewayRecord* GlobalState::FindSegmentOwner(SegmentId id) const {
+  const DiskState& disk = disks.at(id.disk);
+  const SegmentRecord& segment = disk.segments[id.index];
+  const uint64_t instance = segment.config.generation == disk.record.generation()
+                                ? disk.record.owner_instance()
+                                : segment.former_owner_instance;
+  for (const auto& [name, gateway] : gateways) {
+    if (gateway.instance() == instance) return &gateway;
+  }
+  return nullptr;
+}
+
 bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {
   if (stamp.epoch() > epoch) return false;
   const auto next = std::ranges::upper_bound(terms, stamp.epoch(), {}, &pb::EpochStamp::epoch);

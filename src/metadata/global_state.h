@@ -194,6 +194,8 @@ struct GlobalState {
   const SegmentRecord* FindSegment(SegmentId id) const;
   const StoreState* FindStore(StoreId id) const;
   const pb::ServerRecord* FindServer(const std::string& name) const;
+  // The gateway whose registered process is the owner of the segment's present generation.
+  const pb::GatewayRecord* FindSegmentOwner(SegmentId id) const;
 
   // The stores that are to hold the segment, for the copy count of its disk.
   Homes GetHomes(SegmentId id) const { return placement.disks.at(id.disk).GetHomes(id.index); }

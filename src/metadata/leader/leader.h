@@ -31,6 +31,7 @@ class Leader final : private StateObserver {
   void SendTermToServers() { servers_.UpdateAllSessions(); }
   // `witness` must outlive this object.
   void CheckChangeWitness(const ChangeWitness& witness) {
+    context_.change_witness = &witness;
     tasks_.Spawn(HaltIfRefutedByHost(context_, witness));
   }
   pb::ClusterStatus DescribeCluster() { return admin_.GetReporter().DescribeClusterNow(); }

@@ -96,6 +96,8 @@ struct SegmentFacts {
   absl::InlinedVector<std::pair<StoreId, StoreFacts>, 4> stores;
   // The owner is not connected to the leader, so it may never contact a new member.
   bool is_owner_absent = false;
+  // Replicas that may be old images do not confirm each other, because the last owner can return.
+  bool awaits_owner_witness = false;
   // The config is covered, and its owner has applied it. So that owner has sent its unfinished
   // writes to the spare.
   bool is_config_confirmed = false;

@@ -82,11 +82,13 @@ bool AreIndependent(const Witness& first, const Witness& second) {
              first.unproven_servers.end();
 }
 
-// Returns the best bound of a proven witness, or of two independent ones.
-std::optional<Requirement> CombineWitnesses(const std::vector<Witness>& witnesses) {
+// Returns the best bound of a proven witness, or with `allows_pairs` of two independent ones.
+std::optional<Requirement> CombineWitnesses(const std::vector<Witness>& witnesses,
+                                            bool allows_pairs) {
   std::vector<Requirement> bounds;
   for (auto first = witnesses.begin(); first != witnesses.end(); ++first) {
     if (first->unproven_servers.empty()) bounds.push_back(first->bound);
+    if (!allows_pairs) continue;
     for (auto second = witnesses.begin(); second != first; ++second) {
       if (!AreIndependent(*first, *second)) continue;
       bounds.push_back({.version = std::max(first->bound.version, second->bound.version),
@@ -110,6 +112,14 @@ bool MayLackGeneration(const SegmentFacts& facts) {
   });
 }
 
+// A recorded watermark that no replica has been shown is that of a sealed or deposed owner.
+bool HasOwnerTestified(const SegmentFacts& facts, const SealEvidence& evidence) {
+  return facts.segment.watermark != 0 &&
+         std::ranges::all_of(evidence.reports, [&](const ReplicaReport& report) {
+           return report.highest_watermark < facts.segment.GetWatermark();
+         });
+}
+
 // `witnesses` has those that `evidence` omits.
 std::optional<Requirement> FindRequirementAbove(const SegmentFacts& facts,
                                                 const SealEvidence& evidence, Version watermark,
@@ -123,18 +133,19 @@ std::optional<Requirement> FindRequirementAbove(const SegmentFacts& facts,
     witnesses.emplace_back(MakeWitness(facts, report, report.progress.last < watermark))
         .bound.is_continuous = report.incarnation == entry.incarnation;
   }
-  std::optional<Requirement> requirement = CombineWitnesses(witnesses);
+  const bool allows_pairs = !facts.awaits_owner_witness || HasOwnerTestified(facts, evidence);
+  std::optional<Requirement> requirement = CombineWitnesses(witnesses, allows_pairs);
   if (requirement) return requirement;
   if (facts.segment.is_watermark_final && !MayLackGeneration(facts))
     return Requirement{watermark, false, Time()};
   AddJointWitnesses(facts, evidence, watermark, witnesses);
-  requirement = CombineWitnesses(witnesses);
+  requirement = CombineWitnesses(witnesses, allows_pairs);
   if (requirement) {
     MarkCovered("metadata.joint_witnesses");
     return requirement;
   }
   AddSealedWitnesses(facts, evidence, watermark, witnesses);
-  requirement = CombineWitnesses(witnesses);
+  requirement = CombineWitnesses(witnesses, allows_pairs);
   if (requirement) MarkCovered("metadata.sealed_version_witness");
   return requirement;
 }

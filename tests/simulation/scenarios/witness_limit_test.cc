@@ -28,7 +28,7 @@ class WitnessLimitTest : public RecoveryScenario {
   }
 
   // Returns whether gateway-1 takes the disk from the stopped gateway-0, and reads the first write.
-  bool ReadsFirstWriteAfterTakeover(bool restores_images) {
+  bool ReadsFirstWriteAfterTakeover(bool restores_images, bool reboots_metadata = true) {
     const std::vector<uint8_t> first_block = ReadFirstBlock(0);
     StopMetadata();
     const std::array images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
@@ -36,8 +36,10 @@ class WitnessLimitTest : public RecoveryScenario {
       EXPECT_TRUE(WriteDisk().ok());
     }
     GetGateway(0).Kill();
-    for (SimulatedNode* node : cluster_.ListNodes()) {
-      if (node != &GetGateway(0)) node->PowerOff();
+    GetGateway(1).PowerOff();
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (reboots_metadata) node.PowerOff();
     }
     for (size_t index = 0; restores_images && index < images.size(); ++index)
       GetStorage(index).RestoreImage(images[index]);
@@ -106,6 +108,29 @@ TEST_F(WitnessLimitTest, PowerLossWithoutTheOwnerNeedsNoOperator) {
 TEST_F(WitnessLimitTest, KnownBugTwoImagesServeWhileTheOwnerIsDown) {
   const bool has_old_data = ReadsFirstWriteAfterTakeover(/*restores_images=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+}
+
+TEST_F(WitnessLimitTest, TwoImagesWaitForTheOwnerUnlessTheSiteHasLostPower) {
+  EXPECT_FALSE(ReadsFirstWriteAfterTakeover(/*restores_images=*/true, /*reboots_metadata=*/false));
+  GetGateway(0).Start();
+  EXPECT_THAT(ReadFirstBlock(1), ::testing::IsEmpty());
+}
+
+TEST_F(WitnessLimitTest, ReturnOfTheOwnerEndsTheWaitOfRebootedReplicas) {
+  EXPECT_FALSE(ReadsFirstWriteAfterTakeover(/*restores_images=*/false, /*reboots_metadata=*/false));
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().DebugString(),
+              ::testing::HasSubstr("the return of gateway-0 can end the wait"));
+  GetGateway(0).PowerOff();
+  GetGateway(0).Start();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(/*gateway_index=*/1));
+}
+
+TEST_F(WitnessLimitTest, TrustEndsTheWaitOfRebootedReplicas) {
+  EXPECT_FALSE(ReadsFirstWriteAfterTakeover(/*restores_images=*/false, /*reboots_metadata=*/false));
+  ASSERT_OK(cluster_.CallAdmin("trust_servers", "names: ['storage-0']"));
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(/*gateway_index=*/1));
 }
 
 TEST_F(WitnessLimitTest, RecoveryAfterARebootNeedsNoOption) {

@@ -19,13 +19,9 @@ bool WitnessWaits::AddSegment(uint32_t index) {
       unproven_servers.insert(name);
     }
   }
-  const uint64_t owner_instance = segment.config.generation == disk_.record.generation()
-                                      ? disk_.record.owner_instance()
-                                      : segment.former_owner_instance;
-  for (const auto& [name, gateway] : state_.gateways) {
-    if (gateway.instance() == owner_instance && !gateways_.IsConnected(name, disk_.record.id()))
-      absent_nodes.insert(name);
-  }
+  const pb::GatewayRecord* owner = state_.FindSegmentOwner({disk_.record.id(), index});
+  if (owner != nullptr && !gateways_.IsConnected(owner->name(), disk_.record.id()))
+    absent_nodes.insert(owner->name());
   for (const std::string& name : unproven_servers)
     absent_nodes_[name].insert(absent_nodes.begin(), absent_nodes.end());
   return !unproven_servers.empty();

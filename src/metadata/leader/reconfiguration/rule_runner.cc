@@ -3,9 +3,31 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/change_witness.h"
 #include "metadata/rules/replica_set.h"
 
 namespace petal {
+namespace {
+
+// Returns whether several replicas may be old images while their last owner is down. After a power
+// loss of the whole site they must serve without it, but the leader's host has then rebooted too.
+bool AwaitsOwnerWitness(const LeaderContext& context, GatewaySessions& gateways, SegmentId id,
+                        const SegmentFacts& facts) {
+  if (!facts.segment.config.has_owner || context.change_witness == nullptr) return false;
+  int unproven_count = 0;
+  for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    if (facts.GetStore(entry.store).IsIntactSince(entry.incarnation)) continue;
+    if (!context.change_witness->HasRunSince(entry.incarnation)) return false;
+    ++unproven_count;
+  }
+  if (unproven_count < 2) return false;
+  const pb::GatewayRecord* owner = context.state.FindSegmentOwner(id);
+  // A library client does not return.
+  return owner != nullptr && !owner->uri_template().empty() &&
+         !gateways.IsConnected(owner->name(), id.disk);
+}
+
+}  // namespace
 
 RuleRunner::RuleRunner(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
                        GatewaySessions& gateways, FailureDetector& detector,
@@ -86,6 +108,7 @@ std::optional<SegmentFacts> RuleRunner::GetFacts(SegmentId id) const {
                              segment_state->second.owner_epoch == segment->config.epoch};
   for (const ReplicaEntry& entry : segment->config.replicas) AddStore(id, entry.store, facts);
   for (const StoreId home : facts.homes) AddStore(id, home, facts);
+  facts.awaits_owner_witness = AwaitsOwnerWitness(context_, gateways_, id, facts);
   return facts;
 }
 
