@@ -13,7 +13,8 @@
 
 **Still open.** Small segments get less than 5% behind such a queue. The `CopyLimiter` starts two copies at a time on a loaded device, and each waits for the queue several times, whatever its size.
 The tester's case has segments of 1 MiB. After the first 5 s, it measures about 3%; about 65 of its 128 segments are repaired in 45 s, instead of at most 15.
-With 16 turns, it measures about 4%, so more turns do not suffice. The limiter would have to follow the device's queue, which the heartbeat does not report.
+With 16 turns, it measures about 4%, so more turns do not suffice. A limiter that allowed two copies for each turn, as reported in the heartbeat, did not suffice either:
+the expected failure then measured 1.7%, and the change was dropped. Turns and their interval would also have to be counted in bytes, because a small segment's only transfer takes a whole turn.
 
 **Cost.** Beside large requests, repair takes its share of a saturated device. Nothing changes for short queues of small requests.
 

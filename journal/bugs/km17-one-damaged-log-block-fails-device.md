@@ -12,9 +12,10 @@
 | The log overflows its ring. | The parity blocks cover one ring's length, and not the links between overflow blocks. | Open. |
 
 **What remains.** An overflowing log needs parity blocks in the data area, which the space accounting must reserve, and links that survive the loss of the last overflow block. That is not built.
+Neither the commit block nor the header of an overflow block has a free field for their locations, so it needs a new layout of both. Mirroring each overflow block would double the reserved space, which a full store lacks.
 A store that is full to its last block has no space for a table or for spare blocks. It gets them at its next start with space.
 
 **Cost.** The capacity of a device falls by 1 to 16 blocks. One more block is written for every other finished group. Earlier releases ignore the spare blocks, so the format version stays.
 
-**Tests.** `MetadataRepairTest.OpenReconstructsALogBlockBesideTornParity`, `MetadataRepairTest.ScrubRewritesDamagedParity`, `ParityTableTest.FullStoreGetsATableFromItsOverwriteReserve`, and the expected failure
+**Tests.** `MetadataRepairTest.OpenReconstructsALogBlockBesideTornParity`, `MetadataRepairTest.ScrubRewritesDamagedParity`, `ParityTableTest.FullStoreGetsATableFromItsOverwriteReserve`, each of which fails without its fix, and the expected failure
 `MetadataSpaceTest.KnownBugDamagedStartOfAnOverflowingLogFailsOpen`.
