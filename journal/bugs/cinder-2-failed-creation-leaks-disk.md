@@ -1,4 +1,4 @@
-# cinder-2: a creation that fails in a long outage leaks its disk (open)
+# cinder-2: a creation that failed in a long outage leaked its disk
 
 **Found by** an independent tester (a model) of the Cinder driver.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The cleanup of each attempt fails, and the volume ends without a host. Cinder then deletes it without calling the driver.
 
-**Tried.** Nothing yet. The periodic cleanup could delete a disk whose row is deleted and has no host. It must not delete by a missing row, since a migrated volume uses the name of a deleted one, and two clouds can share a cluster.
+**Fix.** The periodic cleanup deletes the disk and the staged disk of a volume whose row is deleted, has no host and was never launched. Such a volume was never available, so it has no user data.
+A migrated volume uses the name of a deleted row, but a migration waits until that one is launched.
 
-**Test.** The expected failure `test_disk_of_a_failed_creation_is_deleted_with_its_volume`.
+**Rejected.** Deleting a disk without a row: two clouds can share a cluster. So the disk stays if an operator purges the row before the next cleanup.
+
+**Cost.** One more database query for each cleanup.
+
+**Test.** `test_disk_of_a_failed_creation_is_deleted_with_its_volume`.

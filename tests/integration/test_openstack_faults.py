@@ -6,6 +6,7 @@ import os
 import signal
 import sqlite3
 import time
+import uuid
 
 import nbd
 import psutil
@@ -13,7 +14,6 @@ import pytest
 from cinderclient.exceptions import ClientException
 
 import test_openstack
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import GIB, MIB, wait_until
 from nbd_io import connect_nbd
 from openstack_cloud import INSTANCE_ID, delete_resources, get_nbd_uri, wait_for_status
@@ -277,7 +277,6 @@ def test_volume_is_usable_after_a_failed_extension_that_took_effect(cloud):
     verify_volume(cloud, wait_for_status(volume), data, size_gib=3)
 
 
-@mark_known_bug("Cinder deletes a volume without a host without calling the driver")
 def test_disk_of_a_failed_creation_is_deleted_with_its_volume(cloud):
     start_cloud(cloud, scheduler_attempt_count=2, petal_attempt_count=1, petal_timeout=3)
     with cloud.hold_command("after", "disk create") as wait_until_held:
@@ -290,9 +289,13 @@ def test_disk_of_a_failed_creation_is_deleted_with_its_volume(cloud):
     cloud.cluster.manage("start-node", "metadata-0")
     cloud.cluster.wait_until_healthy()
     cloud.start_cinder()
-    delete_resources(volume)
     time.sleep(7)  # Two periods of the driver's cleanup.
-    check_promise(not list_disk_names(cloud), "the disk remains")
+    assert list_disk_names(cloud), "only the volume's deletion may delete its disk"
+    foreign_name = f"volume-{uuid.uuid4()}"
+    cloud.cluster.run("disk", "create", foreign_name, "--size", "1M")
+    delete_resources(volume)
+    wait_until(lambda: list_disk_names(cloud) == [foreign_name],
+               "only the disk of another cloud remains")
 
 
 def test_retype_keeps_the_copies_of_descendants(cloud):

@@ -133,6 +133,7 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         """Finishes what a crash, an outage or a dependent clone has postponed."""
         disks = self._petal.run("disk", "list")
         self._disks.purge_disks(disks)
+        self._delete_failed_creations({disk["name"] for disk in disks})
         staged_names = {disk["name"] for disk in disks if disk["name"].startswith(STAGED_PREFIX)}
         filters = {} if staged_names else {"provider_location": [RETYPE_MARKER, EXTRA_COPY_MARKER]}
         for volume in objects.VolumeList.get_all_by_host(cinder_context.get_admin_context(),
@@ -146,6 +147,22 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
                     self._clean_up_volume(volume)
                 except exception.CinderException as error:
                     LOG.warning("Cannot clean up the volume %s: %s", volume.id, error)
+                finally:
+                    lock.release()
+
+    def _delete_failed_creations(self, disk_names: set[str]) -> None:
+        """Cinder deletes a volume without a host without calling the driver."""
+        # A volume that was never launched has no user data, and no migrated volume has its name.
+        for volume in objects.VolumeList.get_all(
+                cinder_context.get_admin_context(read_deleted="only"),
+                filters={"launched_at": None}):
+            if (not volume.host and disk_names & {volume.name, STAGED_PREFIX + volume.name}
+                    and (lock := get_disk_lock(volume.id)).acquire(blocking=False)):
+                try:
+                    self._disks.delete_staged_disk(volume.name)
+                    self._disks.delete_disk(volume.name)
+                except PetalError as error:
+                    LOG.warning("Cannot delete the disk of the volume %s: %s", volume.id, error)
                 finally:
                     lock.release()
 
