@@ -16,4 +16,4 @@ blocks.
 
 **Cost.** None.
 
-**Tests.** `test_block_that_is_lost_after_its_overwrite_does_not_lock_the_disk`.
+**Tests.** `test_block_that_is_lost_after_its_overwrite_does_not_lock_the_disk`. The wait is the expected failure `KnownBugDiskOfAKilledRollbackWaitsForAnOperator`.

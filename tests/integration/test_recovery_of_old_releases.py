@@ -2,6 +2,7 @@
 
 import json
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import MIB, PETAL_BINARY, get_release_binary, run_checked, run_petal, wait_until
 from nbd_io import PATTERN_LENGTH, connect_nbd, has_pattern, write_pattern
 
@@ -130,17 +131,18 @@ def test_devices_that_were_upgraded_after_the_loss_are_not_missing(new_cluster):
     assert has_pattern(old.renew_attachment(), seed=2)
 
 
-def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
+def recover_disk_resized_by_0_3_0(new_cluster, size_bytes):
+    """Grows the disk to `size_bytes`, and writes only below 32 MiB."""
     old = OldCluster(new_cluster, "0.3.0")
     # The gateway keeps the cluster at feature level 0.
     old.upgrade_to_0_5_0("metadata-0", *STORAGE_NODES)
     new_cluster.stop_node("metadata-0")
     old.manage("start-node", "metadata-0")
-    old.run_command("disk", "resize", "disk", "--size", 32 * MIB)
+    old.run_command("disk", "resize", "disk", "--size", size_bytes)
 
     def is_resized():
         with connect_nbd(old.uri) as handle:
-            return handle.get_size() == 32 * MIB
+            return handle.get_size() == size_bytes
 
     wait_until(is_resized, "the gateway has the new size")
     write_pattern(old.uri, seed=2, offset=16 * MIB)
@@ -148,6 +150,19 @@ def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
     write_pattern(old.uri, seed=3)
     old.wait_until_healthy()
     old.recover("--device-count", 4)
+    return old
+
+
+@mark_known_bug("a leader of 0.3.0 stores a new size only in the global state")
+def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_size(new_cluster):
+    recover_disk_resized_by_0_3_0(new_cluster, 48 * MIB)
+    size_bytes = new_cluster.run_json("disk", "show", "disk")["size_bytes"]
+    assert size_bytes >= 32 * MIB
+    check_promise(size_bytes == 48 * MIB, f"the disk has {size_bytes} bytes")
+
+
+def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
+    old = recover_disk_resized_by_0_3_0(new_cluster, 32 * MIB)
     assert has_pattern(old.renew_attachment(), seed=2, offset=16 * MIB)
     assert has_pattern(new_cluster.attach_disk("disk@recovered-1"), seed=2, offset=16 * MIB)
 

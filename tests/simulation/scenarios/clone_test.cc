@@ -394,6 +394,16 @@ TEST_F(CloneTest, CloneOfALostParentFailsReadsUntilTheLossIsAccepted) {
   ASSERT_OK(Send({RequestKind::kRead, kStripeSize, kStripeSize}));
 }
 
+TEST_F(CloneTest, KnownBugParentThatARecoveryMissedStaysLostAfterItsServersReturn) {
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  ASSERT_OK(RecoverMetadata());
+  for (StorageNode* node : {left_, right_}) node->Start();
+  simulation_.RunFor(30s);
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  const Status status = Send(kReadFirstBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
+}
+
 TEST_F(CloneTest, DiskRecoveryKeepsTheTrimsOfAnOutdatedReplicaAndOfASpare) {
   ASSERT_OK(ChangeBlocks(0));
   homes_[0]->Kill();
