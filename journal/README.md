@@ -85,6 +85,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [Failover in batches, on several threads](batched-failover.md)
 - [Handshake storms](handshake-storms.md)
 - [The fleet run of 0.6.0](fleet.md)
+- [Where the time goes in the main job](time-breakdown.md)
 
 ## Gateways and VMs
 
