@@ -49,9 +49,4 @@ The goal has yet to be confirmed on an idle machine.
 
 ## An overtaken read
 
-A clone's read that waits for its parent can be overtaken by a write, and then returns the parent's data. After a handover it
-starts again and returns that write's data. The two are concurrent, and `Disk` permits that order. The simulator's checker does not,
-so it rejected one of 400 seeds with `PETAL_TEST_HANDOVERS`.
-
-That is no wrong answer. P2 asks for the latest acknowledged write, which this is, and NBD orders no requests that are in flight together. The same holds for seed 8301300 at `2dae4c4d`,
-which runs another schedule today. The checker stays as strict as it is.
+A clone's read that a write had overtaken [started again](bugs/kl11-overtaken-read-starts-again.md) after a handover, and returned that write's data.

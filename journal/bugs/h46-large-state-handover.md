@@ -9,6 +9,7 @@
 **Fix.** Payloads of 64 KiB or more are copied once, into a memory file that the successor maps.
 
 **Open.** The pause still includes that one copy: 4.9 s for 2 GiB on a saturated machine. The expected failure is `test_pause_copies_no_payload_of_waiting_writes`.
+Without that copy, every large payload would have to be received into shared memory, and a successor that fails before the commit could damage the writes that the old process then continues. That was not attempted.
 
 **Cost.** None.
 

@@ -36,6 +36,8 @@ struct SegmentRead {
   bool is_clone_read = false;
   // May be null. A cancelled read ends with Cancelled instead of being retried.
   std::shared_ptr<const ReadCancellation> cancellation;
+  // The DiskRequestId of a client's read or query, or 0.
+  uint64_t request_id = 0;
 
   bool IsCancelled() const { return cancellation != nullptr && cancellation->IsCancelled(); }
   // A read for a clone outlives the attachments of its own layer.

@@ -6,9 +6,13 @@
 #include "base/coverage.h"
 #include "protocol/block_masks.h"
 #include "protocol/geometry.h"
+#include "protocol/range_set.h"
 
 namespace petal {
 namespace {
+
+// The request starts again, because a void lease does not prove that the clone lacks a block.
+Status MakeVoidLeaseError() { return absl::CancelledError("the read lease was void"); }
 
 // Returns the data extents of `own`, and the parts of those of `parent` that `own` does not cover.
 std::vector<IoExtent> OverlayExtents(BlockRange blocks, ByteSpan own, ByteSpan parent) {
@@ -32,12 +36,21 @@ std::vector<IoExtent> OverlayExtents(BlockRange blocks, ByteSpan own, ByteSpan p
 
 // A read in progress. It is the cancellation of its parts.
 struct CloneReader::Assembly : ReadCancellation {
+  uint64_t GetMask(BlockRange blocks) const {
+    return read.operation == IoOperation::kRead ? MakeBlockMask(blocks, read.blocks.begin) : 0;
+  }
+
   std::list<AssemblyPointer>::iterator position;
   uint32_t segment = 0;
   SegmentRead read;
   bool reads_only_parent = false;
   bool has_parent_part = false;
   uint32_t pending_part_count = 0;
+  // For a kRead: the blocks that await the disk's own replicas, and those that await the parent.
+  uint64_t own_mask = 0;
+  uint64_t parent_mask = 0;
+  // That of the segment when the read began.
+  Time void_lease_end;
   Status status;
   // The blocks that have arrived, or the disk's own extents.
   std::vector<uint8_t> buffer;
@@ -117,6 +130,12 @@ void CloneReader::ReadParent(uint32_t segment, SegmentRead read) {
   ReadParentPart(assembly, assembly->read.blocks);
 }
 
+void CloneReader::ResumeParentRead(uint32_t segment, SegmentRead read) {
+  const AssemblyPointer assembly = CreateAssembly(segment, std::move(read));
+  ReadParentPart(assembly, assembly->read.blocks,
+                 /*is_direct=*/assembly->read.operation == IoOperation::kRead);
+}
+
 void CloneReader::AbortReads(Layer layer, const Status& status) {
   std::vector<SegmentRead> aborted;
   for (auto next = assemblies_.begin(); next != assemblies_.end();) {
@@ -134,11 +153,41 @@ bool CloneReader::HasParentRead(uint32_t segment, BlockRange blocks) const {
   });
 }
 
+std::vector<CloneReader::Progress> CloneReader::ListProgress(uint64_t request_id) const {
+  std::vector<Progress> list;
+  for (const AssemblyPointer& assembly : assemblies_) {
+    if (assembly->read.request_id != request_id) continue;
+    const BlockRange blocks = assembly->read.blocks;
+    Progress& progress = list.emplace_back(Progress{.segment = assembly->segment,
+                                                    .blocks = blocks,
+                                                    .payload = assembly->buffer,
+                                                    .status = assembly->status});
+    if (assembly->read.operation == IoOperation::kRead) {
+      ForEachMaskedRange(assembly->own_mask, blocks.begin,
+                         [&](BlockRange part) { progress.own_parts.push_back(part); });
+      ForEachMaskedRange(assembly->parent_mask, blocks.begin,
+                         [&](BlockRange part) { progress.parent_parts.push_back(part); });
+      if (segments_[assembly->segment].GetVoidLeaseEnd() != assembly->void_lease_end)
+        progress.status = MakeVoidLeaseError();
+    } else if (assembly->has_parent_part) {
+      RangeSet absent;
+      absent.Add(blocks);
+      ForEachExtent(assembly->buffer, blocks,
+                    [&](const IoExtent& extent) { absent.Remove(extent.blocks); });
+      progress.parent_parts = absent.ListRanges(blocks, absent.GetRangeCount());
+    } else {
+      progress.own_parts = {blocks};
+    }
+  }
+  return list;
+}
+
 CloneReader::AssemblyPointer CloneReader::CreateAssembly(uint32_t segment, SegmentRead read) {
   const AssemblyPointer& assembly = assemblies_.emplace_back(std::make_shared<Assembly>());
   assembly->position = std::prev(assemblies_.end());
   assembly->outer = read.cancellation;
   assembly->segment = segment;
+  assembly->void_lease_end = segments_[segment].GetVoidLeaseEnd();
   assembly->read = std::move(read);
   return assembly;
 }
@@ -158,8 +207,10 @@ void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks
     return ReadParentPart(assembly, blocks, /*is_direct=*/true);
   }
   ++assembly->pending_part_count;
+  assembly->own_mask |= assembly->GetMask(blocks);
   const auto on_done = [this, assembly, blocks](const Status& status, ByteSpan payload) {
     if (assembly->is_cancelled) return;
+    assembly->own_mask &= ~assembly->GetMask(blocks);
     if (assembly->read.operation == IoOperation::kRead) {
       return HandleOwnData(assembly, blocks, status, payload);
     }
@@ -205,10 +256,15 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
   const Time void_lease_end = segments_[assembly->segment].GetVoidLeaseEnd();
   const auto begin_part = [&](BlockRange part) {
     ++assembly->pending_part_count;
+    assembly->parent_mask |= assembly->GetMask(part);
     return [=, this](const Status& status, ByteSpan payload) {
       if (assembly->is_cancelled) return;
+      assembly->parent_mask &= ~assembly->GetMask(part);
       if (!needs_lease || segments_[assembly->segment].GetVoidLeaseEnd() == void_lease_end)
         return FinishPart(*assembly, part, status, payload);
+      // A write may have overtaken it, and must not be read before it is acknowledged.
+      if (assembly->read.may_be_withdrawn)
+        return FinishPart(*assembly, part, MakeVoidLeaseError(), {});
       ReadOwnPart(assembly, part);
       FinishPart(*assembly, part, absl::OkStatus(), {});
     };

@@ -16,6 +16,18 @@ namespace petal {
 // of its parent, so a block has the same segment and index in both.
 class CloneReader {
  public:
+  // The state of an unfinished read. It is valid until the event loop continues.
+  struct Progress {
+    uint32_t segment = 0;
+    BlockRange blocks;
+    // The parts of `blocks` that await the disk's own replicas, and those that await the parent.
+    std::vector<BlockRange> own_parts;
+    std::vector<BlockRange> parent_parts;
+    // The data of `blocks`, valid outside those parts; or the disk's own extents. May be empty.
+    ByteSpan payload;
+    Status status;
+  };
+
   CloneReader(ClientContext& context, DiskId id, std::deque<Segment>& segments);
   CloneReader(const CloneReader&) = delete;
   CloneReader& operator=(const CloneReader&) = delete;
@@ -40,11 +52,15 @@ class CloneReader {
   // As Read of the parent alone, for `read.layer` kTopLayer. It ends with Cancelled if the parent
   // is unlinked meanwhile.
   void ReadParent(uint32_t segment, SegmentRead read);
+  // As Read, for the Progress::parent_parts of the previous process.
+  void ResumeParentRead(uint32_t segment, SegmentRead read);
   // Fails this disk's reads of `layer`, but not those that it serves for its clones.
   void AbortReads(Layer layer, const Status& status);
 
   // Returns whether a read of the writable disk's `blocks` waits for the parent.
   bool HasParentRead(uint32_t segment, BlockRange blocks) const;
+  // Omits the reads of the request that involve no parent.
+  std::vector<Progress> ListProgress(uint64_t request_id) const;
 
  private:
   struct Assembly;

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -47,6 +48,14 @@ struct Fill {
   uint64_t end_block = 0;
 };
 
+// What a read or extent query has determined so far, beside its `finished_parts`.
+struct ReadProgress {
+  // The clone had no record of these blocks, so their result is the parent's.
+  std::vector<SegmentBlocks> parent_parts;
+  // For kExtents, in disk blocks.
+  std::vector<BlockRange> allocated;
+};
+
 // The state of a Disk::GetChanges, in disk blocks.
 struct ChangeQuery {
   Layer base_layer = 0;
@@ -68,6 +77,8 @@ struct Request {
     std::vector<BlockRange> allocated;
     // Replaces `data` if that is in a PayloadStore.
     std::shared_ptr<const uint8_t> payload;
+    // For ReadStage::ResumeRead.
+    std::optional<ReadProgress> read_progress;
   };
 
   Kind kind = Kind::kRead;
@@ -111,6 +122,8 @@ struct Request {
   uint32_t restart_count = 0;
   Time next_overtake_time;
   uint32_t pending_part_count = 0;
+  // For a read or extent query: the blocks whose result it has.
+  std::vector<SegmentBlocks> finished_parts;
   Status status;
   // The first and the last block of a write that covers them partly.
   std::vector<uint8_t> edge_blocks;

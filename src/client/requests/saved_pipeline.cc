@@ -2,15 +2,17 @@
 //
 // A replica may already hold an issued part under its sequence number, so issued writes are copied
 // exactly. Nothing that a request does before it is issued has an effect, so the others start
-// again.
+// again. The exception is an overtaken read, which has taken effect on some of its blocks.
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "client/requests/request_pipeline.h"
 #include "client/saved_client.pb.h"
 #include "client/saved_time.h"
 #include "protocol/conversions.h"
+#include "protocol/range_set.h"
 
 namespace petal {
 namespace {
@@ -132,7 +134,7 @@ void RestoreRequest(pb::SavedRequest& saved, PayloadStore* payloads, Request& re
   request.layer = saved.layer();
   request.on_done = [](const Status&) {};
   request.restored_buffers = std::make_unique<Request::RestoredBuffers>();
-  auto& [data, unmerged_data, allocated, payload] = *request.restored_buffers;
+  auto& [data, unmerged_data, allocated, payload, read_progress] = *request.restored_buffers;
   request.allocated = &allocated;
   data = std::move(*saved.mutable_data());
   unmerged_data = std::move(*saved.mutable_unmerged_data());
@@ -168,6 +170,14 @@ void RestoreRequest(pb::SavedRequest& saved, PayloadStore* payloads, Request& re
   request.are_unissued_blocks_zeroed = saved.are_unissued_blocks_zeroed();
   request.early_stripes = {saved.early_stripes().begin(), saved.early_stripes().end()};
   request.is_merged = saved.is_merged();
+  if (!saved.has_read_progress()) return;
+  read_progress.emplace();
+  for (const pb::SavedBlocks& part : saved.read_progress().finished_blocks())
+    request.finished_parts.push_back({part.segment(), RestoreBlocks(part)});
+  for (const pb::SavedBlocks& part : saved.read_progress().parent_blocks())
+    read_progress->parent_parts.push_back({part.segment(), RestoreBlocks(part)});
+  for (const pb::SavedBlocks& part : saved.read_progress().allocated_blocks())
+    read_progress->allocated.push_back(RestoreBlocks(part));
 }
 
 }  // namespace
@@ -246,6 +256,47 @@ void ReplicationStage::RestoreState(const pb::SavedPipeline& saved) {
   }
 }
 
+void ReadStage::SaveState(pb::SavedPipeline& saved) const {
+  std::map<DiskRequestId, const Request*> overtaken_reads;
+  stages_.ordering.GetLock().ForEachRequest([&](const Request& request) {
+    if (!request.IsWrite() && request.pending_part_count != 0 && request.overtake_time != Time())
+      overtaken_reads[request.id] = &request;
+  });
+  for (pb::SavedRequest& saved_request : *saved.mutable_requests()) {
+    const auto entry = overtaken_reads.find(saved_request.id());
+    if (entry != overtaken_reads.end()) SaveProgress(*entry->second, saved_request);
+  }
+}
+
+void ReadStage::SaveProgress(const Request& request, pb::SavedRequest& saved) const {
+  pb::SavedReadProgress& saved_progress = *saved.mutable_read_progress();
+  for (const SegmentBlocks& part : request.finished_parts)
+    SaveBlocks(part, *saved_progress.add_finished_blocks());
+  const bool is_query = request.kind == Request::Kind::kExtents;
+  std::vector<uint8_t> data(request.read_buffer.begin(), request.read_buffer.end());
+  std::vector<BlockRange> allocated = is_query ? *request.allocated : std::vector<BlockRange>();
+  Status status = request.status;
+  for (const CloneReader::Progress& progress : clone_reader_.ListProgress(request.id)) {
+    status.Update(progress.status);
+    RangeSet finished;
+    finished.Add(progress.blocks);
+    for (const BlockRange blocks : progress.own_parts) finished.Remove(blocks);
+    for (const BlockRange blocks : progress.parent_parts) {
+      finished.Remove(blocks);
+      SaveBlocks({progress.segment, blocks}, *saved_progress.add_parent_blocks());
+    }
+    for (const BlockRange blocks : finished.ListRanges(progress.blocks, finished.GetRangeCount()))
+      SaveBlocks({progress.segment, blocks}, *saved_progress.add_finished_blocks());
+    const SegmentBlocks part{progress.segment, progress.blocks};
+    is_query ? AppendExtents(part, progress.payload, allocated)
+             : CopyData(request, part, progress.payload, data);
+  }
+  for (const BlockRange blocks : allocated)
+    SaveBlocks({.blocks = blocks}, *saved_progress.add_allocated_blocks());
+  *saved.mutable_data() = AsStringView(data);
+  *saved.mutable_status() = Encode(status);
+}
+
 void OrderingStage::SaveState(pb::SavedPipeline& saved) const {
   SaveRequestIds(lock_.ListRequests(), *saved.mutable_locked_requests());
 }
@@ -257,9 +308,13 @@ void OrderingStage::RestoreState(const pb::SavedPipeline& saved) {
 
 std::vector<Request*> OrderingStage::QueueRestoredRequests() {
   std::vector<Request*> withdrawn_writes;
+  std::vector<Request*> overtaken_reads;
   for (Request* request : lock_.ListRequests()) {
     request->is_started = request->IsIssuedWrite();
-    if (!request->is_started) {
+    if (request->restored_buffers != nullptr && request->restored_buffers->read_progress) {
+      request->is_started = true;
+      overtaken_reads.push_back(request);
+    } else if (!request->is_started) {
       if (request->blocker_count == 0) ready_.push_back(request);
     } else if (request->pending_part_count == 0 &&
                std::ranges::count(stages_.cut.GetHeldWrites(), request) == 0) {
@@ -267,6 +322,7 @@ std::vector<Request*> OrderingStage::QueueRestoredRequests() {
     }
   }
   for (Request* read : stages_.pool.FinishRestoring()) ready_.push_back(read);
+  for (Request* read : overtaken_reads) stages_.read.ResumeRead(*read);
   return withdrawn_writes;
 }
 
@@ -306,6 +362,7 @@ void CutStage::RestoreState(const pb::SavedPipeline& saved) {
 
 void RequestPipeline::SaveState(pb::SavedPipeline& saved) const {
   stages_.pool.SaveState(stages_.replication.SaveState(saved), saved);
+  stages_.read.SaveState(saved);
   stages_.ordering.SaveState(saved);
   stages_.cut.SaveState(saved);
   stages_.confirmation.SaveState(saved);

@@ -1,16 +1,18 @@
-#include "simulation/scenarios/mirror_scenario.h"
+#include "simulation/scenarios/clone_scenario.h"
 
 namespace petal {
 namespace {
 
+Status HandOverGateway(Simulation& simulation, GatewayNode& gateway) {
+  const uint64_t old_count = GetCoverageCounts()["handover.completed"];
+  gateway.StartHandover();
+  const auto is_complete = [&] { return GetCoverageCounts()["handover.completed"] > old_count; };
+  return simulation.RunUntil(is_complete, 1s) ? absl::OkStatus() : absl::AbortedError("refused");
+}
+
 class GatewayHandoverTest : public MirrorScenarioWithServers<2> {
  protected:
-  Status HandOver() {
-    const uint64_t old_count = GetCoverageCounts()["handover.completed"];
-    GetGateway(0).StartHandover();
-    const auto is_complete = [&] { return GetCoverageCounts()["handover.completed"] > old_count; };
-    return simulation_.RunUntil(is_complete, 1s) ? absl::OkStatus() : absl::AbortedError("refused");
-  }
+  Status HandOver() { return HandOverGateway(simulation_, GetGateway(0)); }
 };
 
 TEST_F(GatewayHandoverTest, WriteOnOneReplicaKeepsItsSequenceNumber) {
@@ -68,6 +70,43 @@ TEST_F(GatewayHandoverTest, ThrottledRequestsKeepTheirOrder) {
   ASSERT_GT(GetGateway(0).ListPendingRequests().size(), 20U);
   simulation_.RunFor(5s);
   EXPECT_TRUE(GetGateway(0).ListPendingRequests().empty());
+}
+
+// The parameters are the kind and the length of a request that waits for the clone's parent.
+class OvertakenReadHandoverTest
+    : public CloneTest,
+      public testing::WithParamInterface<std::tuple<RequestKind, uint64_t>> {
+ protected:
+  Status PrepareImage() override {
+    return RunRequest({RequestKind::kWriteZeroes, kStripeSize + 4 * kBlockSize, 2 * kBlockSize});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Requests, OvertakenReadHandoverTest,
+    testing::Combine(testing::Values(RequestKind::kRead, RequestKind::kGetExtents),
+                     testing::Values(kStripeSize - 512, 2 * kStripeSize - 512)));
+
+TEST_P(OvertakenReadHandoverTest, ResultExcludesTheLaterWrites) {
+  const auto [kind, length] = GetParam();
+  // The clone has all of its first stripe. The second has data, whiteouts and the parent's blocks.
+  ASSERT_OK(Send({RequestKind::kWrite, 0, kStripeSize + 2 * kBlockSize}));
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, kStripeSize + 8 * kBlockSize, 2 * kBlockSize}));
+  for (StorageNode* node : {left_, right_}) node->Pause();
+  const uint64_t offset = 2 * kStripeSize - length;
+  GetGateway(1).SubmitRequest("clone", {kind, offset, length});
+  const uint64_t first_block_offset = offset / kBlockSize * kBlockSize;
+  ASSERT_OK(Send({RequestKind::kWrite, first_block_offset, 2 * kStripeSize - first_block_offset}));
+  ASSERT_TRUE(HasReached("client.overtake"));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(HandOverGateway(simulation_, GetGateway(1)));
+    simulation_.RunFor(3s);
+  }
+  ASSERT_EQ(GetGateway(1).ListPendingRequests().size(), 1U);
+  for (StorageNode* node : {left_, right_}) node->GetProcess().Resume();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return GetGateway(1).ListPendingRequests().empty(); }, 10s));
+  ASSERT_OK(ReadExports());
 }
 
 }  // namespace

@@ -39,7 +39,8 @@ class OrderingStage : Stage {
   // Defined in saved_pipeline.cc.
   void SaveState(pb::SavedPipeline& saved) const;
   void RestoreState(const pb::SavedPipeline& saved);
-  // Prepares StartReadyRequests, and returns the issued writes that no stage holds.
+  // Prepares StartReadyRequests, resumes the overtaken reads, and returns the issued writes that no
+  // stage holds.
   std::vector<Request*> QueueRestoredRequests();
 
  private:

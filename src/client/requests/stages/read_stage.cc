@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "client/requests/partial_blocks.h"
 #include "client/requests/stages/request_stages.h"
+#include "protocol/range_set.h"
 
 namespace petal {
 namespace {
@@ -17,42 +19,84 @@ SegmentRead MakeClientRead(const Request& request, BlockRange blocks,
           .blocks = blocks,
           .layer = request.layer,
           .on_done = std::move(on_done),
-          .may_be_withdrawn = request.layer == kTopLayer};
+          .may_be_withdrawn = request.layer == kTopLayer,
+          .request_id = request.id};
 }
 
 }  // namespace
 
 void ReadStage::IssueRead(Request& request) {
-  ForEachTransfer(
-      request.GetBlocks(), [&](uint32_t segment, BlockRange blocks, uint64_t disk_block) {
-        ++request.pending_part_count;
-        const auto on_done = [this, &request, disk_block](const Status& status, ByteSpan data) {
-          if (status.ok()) {
-            const Overlap part =
-                GetOverlap(request, {disk_block, disk_block + data.size() / kBlockSize});
-            std::memcpy(&request.read_buffer[part.request_offset], &data[part.blocks_offset],
-                        part.length);
-          }
-          if (request.FinishPart(status)) FinishRead(request);
-        };
-        clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
-      });
+  ForEachTransfer(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks, uint64_t) {
+    IssuePart(request, {segment, blocks});
+  });
 }
 
 void ReadStage::IssueExtentQuery(Request& request) {
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
-    ++request.pending_part_count;
-    const auto on_done = [this, &request, segment, blocks](const Status& status, ByteSpan payload) {
-      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
-        AppendDiskBlocks({segment, extent.blocks}, *request.allocated);
-      });
-      if (request.FinishPart(status)) FinishRead(request);
-    };
-    if (!request.queries_parent)
-      return clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
-    blocks = clone_reader_.ClipToParent(segment, blocks);
-    if (blocks.GetCount() == 0) return context_.Post([on_done] { on_done(absl::OkStatus(), {}); });
-    clone_reader_.ReadParent(segment, MakeClientRead(request, blocks, on_done));
+    if (!request.queries_parent) return IssuePart(request, {segment, blocks});
+    IssuePart(request, {segment, clone_reader_.ClipToParent(segment, blocks)},
+              &CloneReader::ReadParent);
+  });
+}
+
+// No write has overtaken the request on a block that awaited the disk's own replicas, so only those
+// blocks are read as usual.
+void ReadStage::ResumeRead(Request& request) {
+  MarkCovered("client.resume_overtaken_read");
+  const ReadProgress progress = *std::exchange(request.restored_buffers->read_progress, {});
+  *request.allocated = progress.allocated;
+  std::map<uint32_t, RangeSet> own_blocks;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    own_blocks[segment].Add(blocks);
+  });
+  for (const SegmentBlocks& part : request.finished_parts)
+    own_blocks[part.segment].Remove(part.blocks);
+  for (const SegmentBlocks& part : progress.parent_parts) {
+    own_blocks[part.segment].Remove(part.blocks);
+    IssuePart(request, part, &CloneReader::ResumeParentRead);
+  }
+  const auto issue_own_parts = [&](uint32_t segment, BlockRange blocks, uint64_t = 0) {
+    const RangeSet& own = own_blocks[segment];
+    for (const BlockRange part : own.ListRanges(blocks, own.GetRangeCount()))
+      IssuePart(request, {segment, part});
+  };
+  if (request.kind == Request::Kind::kRead) {
+    ForEachTransfer(request.GetBlocks(), issue_own_parts);
+  } else {
+    geometry_.ForEachSegment(request.GetBlocks(), issue_own_parts);
+  }
+  // The clone's own extents may cover all that a query has yet to get from the parent.
+  if (request.pending_part_count == 0) IssuePart(request, {});
+}
+
+void ReadStage::IssuePart(Request& request, SegmentBlocks part, ReadMethod method) {
+  ++request.pending_part_count;
+  const auto on_done = [this, &request, part](const Status& status, ByteSpan payload) {
+    if (request.kind == Request::Kind::kExtents) {
+      AppendExtents(part, payload, *request.allocated);
+    } else if (status.ok()) {
+      CopyData(request, part, payload, request.read_buffer);
+    }
+    if (request.FinishPart(status)) return FinishRead(request);
+    request.finished_parts.push_back(part);
+  };
+  if (part.blocks.GetCount() == 0)
+    return context_.Post([on_done] { on_done(absl::OkStatus(), {}); });
+  (clone_reader_.*method)(part.segment, MakeClientRead(request, part.blocks, on_done));
+}
+
+void ReadStage::CopyData(const Request& request, SegmentBlocks part, ByteSpan data,
+                         MutableByteSpan read_buffer) const {
+  if (data.empty()) return;
+  const uint64_t disk_block = geometry_.GetDiskBlock(part.segment, part.blocks.begin);
+  const Overlap overlap = GetOverlap(request, {disk_block, disk_block + data.size() / kBlockSize});
+  std::memcpy(&read_buffer[overlap.request_offset], &data[overlap.blocks_offset], overlap.length);
+}
+
+void ReadStage::AppendExtents(SegmentBlocks part, ByteSpan payload,
+                              std::vector<BlockRange>& allocated) const {
+  ForEachExtent(payload, part.blocks, [&](const IoExtent& extent) {
+    if (extent.is_whiteout == 0) AppendDiskBlocks({part.segment, extent.blocks}, allocated);
   });
 }
 
@@ -67,6 +111,7 @@ void ReadStage::AppendDiskBlocks(SegmentBlocks part, std::vector<BlockRange>& di
 void ReadStage::FinishRead(Request& request) {
   if (!absl::IsCancelled(request.status)) return stages_.ordering.Finish(request);
   request.status = absl::OkStatus();
+  request.finished_parts.clear();
   if (request.allocated != nullptr) request.allocated->clear();
   stages_.ordering.Start(request);
 }
