@@ -11,6 +11,8 @@ return, but the segment waits, although the running servers hold every write.
 
 **Cost.** Its partial copy is not continued. If no other server can be a substitute, it still rejoins, and the wait remains, as for [a reused spare](h9-reused-spare.md).
 
-**What remains.** The fix does not apply [after a seal](takeover-1-sealed-substitute-rejoins.md) during the copy.
+**What remains.** That wait, in a cluster with one server beside the homes. [P7](../../docs/promises.md) requires the substitute to take new writes, and a store records
+one run, so the new run replaces the old. Merging both needs a replica format with several runs, and a merge that skips the writes between them would serve old data.
+No such change was attempted. The case [after a seal](takeover-1-sealed-substitute-rejoins.md) is fixed.
 
 **Test.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute`. The remaining wait is the expected failure `OnlySubstituteTest.KnownBugHomesCannotMergeASubstituteThatRejoined`.

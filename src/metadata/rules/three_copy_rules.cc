@@ -45,25 +45,34 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
   });
 }
 
-// Returns whether `store` is a substitute of the active config that has never been current.
-bool IsIncompleteSubstitute(const SegmentFacts& facts, StoreId store) {
-  const ReplicaEntry* entry = facts.segment.config.FindReplica(store);
-  return entry != nullptr && entry->state == ReplicaState::kSyncing && entry->is_new_replica &&
-         !facts.IsHome(store);
+// Returns whether `store` is a substitute of the active config that is still copying. A seal clears
+// is_new_replica. With `includes_extra_replicas`, the index of the entry suffices, which also
+// selects a substitute that has been current and is in a delta sync.
+bool IsIncompleteSubstitute(const SegmentFacts& facts, StoreId store,
+                            bool includes_extra_replicas) {
+  const SegmentConfig& config = facts.segment.config;
+  const ReplicaEntry* entry = config.FindReplica(store);
+  return entry != nullptr && entry->state == ReplicaState::kSyncing && !facts.IsHome(store) &&
+         (entry->is_new_replica || (includes_extra_replicas && config.IsExtraReplica(store)));
 }
 
 // Such a substitute does not rejoin, like a former spare. That would end the run which a merge
 // needs.
 void RetireBypassedSubstitutes(const SegmentFacts& facts, SegmentConfig& config) {
+  // Beside two current copies, a delta sync that restores the third matters more than a merge.
+  const bool includes_extra_replicas = !HasTwoCurrentCopies(facts, config);
   for (ReplicaEntry& entry : config.replicas) {
-    if (!entry.IsInWriteSet() && IsIncompleteSubstitute(facts, entry.store)) entry.incarnation = 0;
+    if (!entry.IsInWriteSet() &&
+        IsIncompleteSubstitute(facts, entry.store, includes_extra_replicas))
+      entry.incarnation = 0;
   }
 }
 
 // Once a second home is back, the segment has one failure, which starts no copy.
 void DropUnneededSubstitute(const SegmentFacts& facts, SegmentConfig& config) {
   const auto* substitute = std::ranges::find_if(config.replicas, [&](const ReplicaEntry& entry) {
-    return entry.state == ReplicaState::kSyncing && IsIncompleteSubstitute(facts, entry.store);
+    return entry.state == ReplicaState::kSyncing &&
+           IsIncompleteSubstitute(facts, entry.store, /*includes_extra_replicas=*/true);
   });
   if (substitute == config.replicas.end() || CountRunningCopies(facts, config) < kMinCopyCount ||
       MayHoldLastCopy(facts, config, substitute->store)) {

@@ -1,16 +1,13 @@
-// Expected failures: a seal clears `is_new_replica` of a substitute that is still copying. Each
-// test fails once its bug is fixed.
-
-#include <gtest/gtest-spi.h>
+// A seal clears `is_new_replica` of a substitute that is still copying.
 
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
 namespace {
 
-class SealedSubstituteBugTest : public MirrorScenario {
+class SealedSubstituteTest : public MirrorScenario {
  protected:
-  SealedSubstituteBugTest()
+  SealedSubstituteTest()
       : MirrorScenario({.storage_count = 6,
                         .cluster = {.default_copy_count = 3},
                         .storage = {.repair_batch_records = 1}},
@@ -26,7 +23,7 @@ class SealedSubstituteBugTest : public MirrorScenario {
   }
 };
 
-TEST_F(SealedSubstituteBugTest, KnownBugHomesCannotMergeARestartedSubstitute) {
+TEST_F(SealedSubstituteTest, HomesMergeARestartedSubstitute) {
   StorageNode& survivor = *FindStorage(DescribeSegment().replicas(2).server());
   for (const StorageNode& node : cluster_.GetStorageNodes())
     network_.SetLinkLatency(node.GetName(), survivor.GetName(), 100ms);
@@ -43,13 +40,12 @@ TEST_F(SealedSubstituteBugTest, KnownBugHomesCannotMergeARestartedSubstitute) {
   ASSERT_EQ(CountReplicas("current"), 1);
   survivor.Kill();
   for (StorageNode* node : {left_, right_}) node->Start();
-  const Status status = ReadDisk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(ReadDisk());
   survivor.Start();
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SealedSubstituteBugTest, KnownBugShortOutageDuringAMaintenanceCopiesWholeSegments) {
+TEST_F(SealedSubstituteTest, ShortOutageDuringAMaintenanceCopiesNoWholeSegment) {
   ASSERT_OK(cluster_.CallAdmin("set_maintenance",
                                fmt::format("name: '{}' duration_ms: 3600000", left_->GetName())));
   left_->Kill();
@@ -65,13 +61,13 @@ TEST_F(SealedSubstituteBugTest, KnownBugShortOutageDuringAMaintenanceCopiesWhole
   ASSERT_OK(RestartGateway());
   right_->Start();
   ASSERT_OK(WaitForState(*right_, "current"));
-  // The substitute has not finished its copy, so the leader could drop it.
+  // The substitute has not finished its copy, so the leader drops it.
   ASSERT_EQ(CountReplicas("current"), 2);
   set_copy_latency(50us);
   simulation_.RunFor(17s);
   const uint64_t repair_bytes = cluster_.CallAdmin("get_status")->status().repair_bytes_total();
   constexpr uint64_t kSegmentSize = kDiskSize / 4;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repair_bytes, kSegmentSize), "repair_bytes");
+  EXPECT_LT(repair_bytes, kSegmentSize);
 }
 
 }  // namespace
