@@ -11,8 +11,9 @@ the connection and sent its reads again, behind those of the old one, so the new
 matches no call, which gateways of every release ignore.
 
 **What failed.** With unconditional keepalives, the requests of a hung device blocked the connection for ever (`test_hung_devices.py`). They now stop while a
-request of the connection waits for a device that is offline, so that the gateway opens another one.
+request of the connection waits for a device that is offline, so that the gateway opens another one. They also hid a slow device, so
+[reads no longer stop the connection](core3-1-slow-drive-stalls-healthy-drives.md), and only writes cause keepalives.
 
-**Cost.** 125 frames a second on each such connection. If a device hangs with 8 MiB of one connection's requests, that connection's other requests wait for `device_timeout`.
+**Cost.** 125 frames a second on each such connection. If a device hangs with 8 MiB of one connection's writes, that connection's other requests wait for `device_timeout`.
 
 **Tests.** `OverloadTest.LargeReadsMakeNoHealthyServerUnreachable`, which was an expected failure, and `HardDiskOverloadTest.LargeReadOfScatteredBlocksFinishes`.

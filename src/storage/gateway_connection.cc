@@ -23,6 +23,10 @@ bool ListsChanges(const IoRequest& request) {
          (request.flags & IoRequest::kChangesFlag) != 0;
 }
 
+bool IsDeviceRead(const IoTag& tag) {
+  return IsReadOperation(tag.operation) && UsesDevice(tag.operation);
+}
+
 bool IsValid(const IoRequest& request, ByteSpan data) {
   const BlockRange blocks = request.blocks;
   if (blocks.begin > blocks.end || blocks.end > kSegmentBlockLimit) return false;
@@ -222,13 +226,37 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
   const IoTag& tag = request.tag;
   LocalStore* store = stores_.FindStore(tag.store);
   if (store == nullptr) return SendReply(channel, store, {tag, IoResult::kRetry});
+  if (IsDeviceRead(tag) && read_queue_.MustQueue(tag.store, channel.GetQueuedBytes())) {
+    if (ShouldDecline(*store, request)) return SendReply(channel, store, {tag, IoResult::kBusy});
+    MarkCovered("storage.queue_read");
+    return read_queue_.Enqueue(request);
+  }
   DispatchRequest(channel, store, request, data, store->GetContext().node.loop.GetTime(),
                   /*was_queued=*/false);
 }
 
+void GatewayConnection::DispatchQueuedReads(Channel& channel) {
+  while (channel.IsOpen()) {
+    const std::optional<IoRequest> read = read_queue_.TakeNextRead(channel.GetQueuedBytes());
+    if (!read) break;
+    if (LocalStore* store = stores_.FindStore(read->tag.store)) {
+      DispatchRequest(channel, store, *read, {}, store->GetContext().node.loop.GetTime(),
+                      /*was_queued=*/false);
+    } else {
+      SendReply(channel, nullptr, {read->tag, IoResult::kRetry});
+    }
+  }
+  // The reads that they wait for may never end.
+  for (const auto& store : stores_.GetStores()) {
+    if (store->GetHealth().ok()) continue;
+    for (const IoRequest& read : read_queue_.TakeAllReads(store->GetId()))
+      SendReply(channel, &*store, {read.tag, IoResult::kRetry});
+  }
+}
+
 Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                          Time arrival_time) {
-  AddPendingBytes(store, GetDeferredBytes(request, data));
+  AddPendingBytes(store, request.tag, GetDeferredBytes(request, data));
   return [self = shared_from_this(), &store, request,
           copy = std::vector<uint8_t>(data.begin(), data.end()),
           arrival_time] { self->ResumeRequest(store, request, copy, arrival_time, IoResult::kOk); };
@@ -246,7 +274,7 @@ bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoReq
                                 self->ResumeRequest(store, request, copy, arrival_time,
                                                     pin.ok() ? IoResult::kOk : IoResult::kRetry);
                               });
-  AddPendingBytes(store, GetDeferredBytes(request, data));
+  AddPendingBytes(store, request.tag, GetDeferredBytes(request, data));
   return true;
 }
 
@@ -254,7 +282,7 @@ void GatewayConnection::WaitForBaseBlocks(Replica& replica, const IoRequest& req
                                           Time arrival_time) {
   LocalStore& store = replica.GetStore();
   StartPollingIfAsked(store, request);
-  AddPendingBytes(store, GetDeferredBytes(request, data));
+  AddPendingBytes(store, request.tag, GetDeferredBytes(request, data));
   replica.GetPatchQueue().Enqueue(
       request, data,
       [self = shared_from_this(), &store, arrival_time](const IoRequest& write, ByteSpan blocks) {
@@ -264,7 +292,7 @@ void GatewayConnection::WaitForBaseBlocks(Replica& replica, const IoRequest& req
 
 void GatewayConnection::ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                       Time arrival_time, IoResult result) {
-  RemovePendingBytes(store, GetDeferredBytes(request, data));
+  RemovePendingBytes(store, request.tag, GetDeferredBytes(request, data));
   const auto channel = channel_.lock();
   if (channel == nullptr || !channel->IsOpen()) return;
   if (result == IoResult::kOk) {
@@ -399,7 +427,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
                                                                const IoRequest& request,
                                                                uint16_t flags, Time arrival_time) {
   const uint32_t byte_count = GetChargedBytes(request);
-  AddPendingBytes(store, byte_count);
+  AddPendingBytes(store, request.tag, byte_count);
   const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count);
   store.GetActivity().RecordRequest(request.tag.segment);
@@ -416,7 +444,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
 void GatewayConnection::FinishOperation(const Operation& operation, IoResult result,
                                         ByteSpan payload) {
   LocalStore& store = *operation.store;
-  RemovePendingBytes(store, operation.byte_count);
+  RemovePendingBytes(store, operation.tag, operation.byte_count);
   const Time now = store.GetContext().node.loop.GetTime();
   if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now);
   store.GetLoadMeter().EndRequest(now, operation.byte_count);
@@ -440,19 +468,38 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   }
 }
 
-void GatewayConnection::AddPendingBytes(const LocalStore& store, size_t byte_count) {
+void GatewayConnection::AddPendingBytes(const LocalStore& store, const IoTag& tag,
+                                        size_t byte_count) {
   pending_bytes_ += byte_count;
   store_pending_bytes_[&store] += byte_count;
+  if (IsDeviceRead(tag)) read_queue_.AddActiveBytes(tag.store, byte_count);
 }
 
-void GatewayConnection::RemovePendingBytes(const LocalStore& store, size_t byte_count) {
+void GatewayConnection::RemovePendingBytes(const LocalStore& store, const IoTag& tag,
+                                           size_t byte_count) {
   pending_bytes_ -= byte_count;
   store_pending_bytes_[&store] -= byte_count;
+  if (IsDeviceRead(tag)) read_queue_.RemoveActiveBytes(tag.store, byte_count);
 }
 
 void GatewayConnection::UpdateFlowControl(Channel& channel) {
-  channel.SetHandlerBytes(pending_bytes_);
-  const bool is_paused = pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes;
+  UpdateReadingPause(channel);
+  if (read_queue_.GetQueuedCount() == 0) return;
+  // The caller may be a callback of the block store or of the scheduler.
+  read_timer_.StartIfIdle(Duration::zero(), [this] {
+    const auto self = shared_from_this();
+    const auto open_channel = channel_.lock();
+    if (open_channel == nullptr || !open_channel->IsOpen()) return;
+    DispatchQueuedReads(*open_channel);
+    UpdateReadingPause(*open_channel);
+  });
+}
+
+void GatewayConnection::UpdateReadingPause(Channel& channel) {
+  const size_t held_bytes = pending_bytes_ + read_queue_.GetQueuedCount() * kRequestOverheadBytes;
+  channel.SetHandlerBytes(held_bytes);
+  const bool is_paused =
+      held_bytes - read_queue_.GetActiveBytes() + channel.GetQueuedBytes() > kMaxConnectionBytes;
   channel.SetReadingPaused(is_paused);
   if (!is_paused) return keepalive_timer_.Cancel();
   ScheduleKeepalive();

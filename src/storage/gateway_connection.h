@@ -7,12 +7,13 @@
 
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
+#include "storage/scheduling/read_queue.h"
 #include "storage/store_set.h"
 
 namespace petal {
 
-// Serves the data requests of one gateway connection. It stops reading while the requests in
-// progress and the unsent replies hold too much memory.
+// Serves the data requests of one gateway connection. It stops reading while the writes in
+// progress and the unsent replies hold too much memory. Reads wait in a ReadQueue instead.
 class GatewayConnection : public std::enable_shared_from_this<GatewayConnection> {
  public:
   // The returned handlers own the connection object.
@@ -37,6 +38,8 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
 
   Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);
   void HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data);
+  // Dispatches the reads that `read_queue_` releases, and refuses those of offline stores.
+  void DispatchQueuedReads(Channel& channel);
   // Returns a callback that dispatches a copy of the request.
   Callback DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                         Time arrival_time);
@@ -58,9 +61,10 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
                            Time arrival_time);
   void FinishOperation(const Operation& operation, IoResult result, ByteSpan payload);
-  void AddPendingBytes(const LocalStore& store, size_t byte_count);
-  void RemovePendingBytes(const LocalStore& store, size_t byte_count);
+  void AddPendingBytes(const LocalStore& store, const IoTag& tag, size_t byte_count);
+  void RemovePendingBytes(const LocalStore& store, const IoTag& tag, size_t byte_count);
   void UpdateFlowControl(Channel& channel);
+  void UpdateReadingPause(Channel& channel);
   // Sends keepalives while reading is paused, because the gateway's pings then get no answer.
   void ScheduleKeepalive();
 
@@ -68,6 +72,9 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   std::weak_ptr<Channel> channel_;
   size_t pending_bytes_ = 0;
   absl::flat_hash_map<const LocalStore*, size_t> store_pending_bytes_;
+  // Its active bytes are a part of `pending_bytes_`.
+  ReadQueue read_queue_;
+  Timer read_timer_{stores_.GetNode().loop};
   Timer keepalive_timer_{stores_.GetNode().loop};
 };
 

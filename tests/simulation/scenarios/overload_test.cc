@@ -58,6 +58,14 @@ class OverloadTest : public Scenario {
 
   pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status").value().status(); }
 
+  int64_t CountUnreachableEvents() {
+    const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
+    return std::ranges::count_if(response.events(), [](const pb::Event& event) {
+      return absl::StrContains(event.text(), "cannot reach it") ||
+             absl::StrContains(event.text(), "reaches at most one");
+    });
+  }
+
   // Removes a server beside 64 reads in flight. Returns the bytes that are read and written for the
   // segments that are re-mirrored within 30 s, divided by the bytes that the clients read.
   double MeasureRemirroringShare(int slot_count) {
@@ -80,12 +88,24 @@ class OverloadTest : public Scenario {
 TEST_F(OverloadTest, LargeReadsMakeNoHealthyServerUnreachable) {
   ASSERT_NO_FATAL_FAILURE(StartReads(/*slot_count=*/2, /*depth=*/16));
   simulation_.RunFor(15s);
-  const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
-  const int64_t bypass_count = std::ranges::count_if(response.events(), [](const pb::Event& event) {
-    return absl::StrContains(event.text(), "cannot reach it") ||
-           absl::StrContains(event.text(), "reaches at most one");
-  });
-  EXPECT_EQ(bypass_count, 0);
+  EXPECT_EQ(CountUnreachableEvents(), 0);
+}
+
+// Only writes stop the reading of a connection, and so need the keepalives.
+TEST_F(OverloadTest, LargeWritesMakeNoHealthyServerUnreachable) {
+  constexpr size_t kDiskCount = 8;
+  constexpr uint64_t kSize = 16 * kMiB;
+  for (size_t index = 0; index < kDiskCount; ++index) ASSERT_OK(CreateDisk(index, kSize, 2));
+  size_t pending_count = 0;
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    pending_count += GetOwner(index).SubmitRequest(
+        GetDiskName(index), {RequestKind::kWrite, 0, kSize}, [&](const Status& status) {
+          EXPECT_EQ(status, absl::OkStatus());
+          --pending_count;
+        });
+  }
+  ASSERT_TRUE(simulation_.RunUntil([&] { return pending_count == 0; }, 60s));
+  EXPECT_EQ(CountUnreachableEvents(), 0);
 }
 
 TEST_F(OverloadTest, RepairKeepsItsShareBesideLargeReads) {
