@@ -14,7 +14,7 @@ so returned old data. P2 now comes first. The task was to wait there, and nowher
 | A majority of intact voters | It meets every earlier quorum. A member is intact if it has kept running, or if host memory has the checksum of its last commit. |
 | Every voter, of at least two | Each value was on two, and the fault model allows one old image. |
 | Every store | An acknowledged command is on a store. A lost bypass has left its writes on one, and a seal finds them. |
-| All storage servers but one, and every owner, none of them restarted | A command is on two servers, unless every voter has it. Writes are known to their owner. |
+| All storage servers but one, and every owner, none of them restarted | A command is on two servers, unless every voter has it, or every quorum has it twice. Writes are known to their owner. |
 | One owner, for its own disk | It has seen every config under which it wrote. |
 
 ## Options
@@ -46,7 +46,7 @@ lost history would not be asked, so it confirms commands only once older witness
 ## Cost
 
 - A command waits for a second round of device commits if some voter has not yet stored it.
-- With three or more storage servers, a command fails after taking effect while a metadata server and all storage servers but one are down.
+- With three or more storage servers, a command fails after taking effect while all storage servers but one are down, and [one metadata server of three, or two of five](bugs/operator3-4-no-attach-beside-one-storage-server.md).
 - A rebooted member waits 350 ms for a peer that refuses connections, so that the peer's accepted entries are copied instead of overwritten.
 - A voter that returns later than that, with an entry that was never chosen, cannot tell it from one that an old image has lost. The proof then needs every store.
 - After a follower's reboot, the leader is unproven for about one heartbeat.

@@ -137,9 +137,9 @@ bool Followers::AreAllVotersIntact(uint64_t sequence, uint64_t slot) const {
          });
 }
 
-bool Followers::HaveAllAccepted(uint64_t slot) const {
-  return std::ranges::all_of(context_.ListPeers(), [&](const std::string& address) {
-    return followers_.at(address).last_accepted_slot >= slot;
+size_t Followers::CountWithoutSlot(uint64_t slot) const {
+  return std::ranges::count_if(context_.ListPeers(), [&](const std::string& address) {
+    return followers_.at(address).last_accepted_slot < slot;
   });
 }
 

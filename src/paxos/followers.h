@@ -53,7 +53,8 @@ class Followers {
   bool ProvesLog(uint64_t sequence, uint64_t slot) const;
   // As ProvesLog; see ReplicatedLog::IsProvenUnlessMoved.
   bool ProvesLogUnlessMoved(uint64_t sequence, uint64_t slot) const;
-  bool HaveAllAccepted(uint64_t slot) const;
+  // Counts the other voters that have not accepted `slot` in this ballot.
+  size_t CountWithoutSlot(uint64_t slot) const;
   // Returns the voting follower that answered the latest Accept, if there is one. Of several, it is
   // the next after the leader in the cyclic order of addresses, so that handovers reach each
   // member.

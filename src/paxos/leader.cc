@@ -38,6 +38,7 @@ void Leader::Start(Ballot ballot, const std::map<uint64_t, Entry>& recovered) {
   ballot_ = std::move(ballot);
   followers_.Reset();
   last_sent_slot_ = context_.GetChosenSlot();
+  last_stored_slot_ = 0;
   for (const auto& [slot, entry] : recovered) {
     while (GetLastSlot() + 1 < slot) {
       MarkCovered("paxos.gap_filled");
@@ -145,6 +146,7 @@ void Leader::Append(Value value, std::vector<ProposalCallback> callbacks) {
   CountVote(context_);
   context_.store.Sync([this, ballot = ballot_, slot = GetLastSlot()] {
     if (!context_.is_leading || ballot != ballot_) return;
+    last_stored_slot_ = std::max(last_stored_slot_, slot);
     RecordVote(context_.options.address, slot);
     CommitProposals();
   });
@@ -219,6 +221,11 @@ void Leader::HandleAccepted(const Header& header, const Accepted& accepted) {
   UpdateProof(header);
   for (const uint64_t slot : accepted.slots()) RecordVote(header.address(), slot);
   CommitProposals();
+}
+
+size_t Leader::CountVotersWithoutLastValue() const {
+  const uint64_t slot = context_.GetChosenSlot();
+  return followers_.CountWithoutSlot(slot) + (last_stored_slot_ < slot ? 1 : 0);
 }
 
 void Leader::UpdateProof(const Header& header) {

@@ -32,6 +32,8 @@ class Leader {
   bool IsReady() const { return is_ready_; }
   bool IsTransferring() const { return transfer_ticks_ != 0; }
   const Followers& GetFollowers() const { return followers_; }
+  // Counts the voters, including this one, that may not have stored the last chosen value.
+  size_t CountVotersWithoutLastValue() const;
   uint64_t GetProofSequence() const { return proof_sequence_; }
   bool IsProvenUnlessMoved() const {
     return context_.is_leading && followers_.ProvesLogUnlessMoved(proof_sequence_, barrier_slot_);
@@ -109,6 +111,8 @@ class Leader {
   uint64_t proof_sequence_ = 0;
   uint64_t barrier_slot_ = 0;
   uint64_t last_sent_slot_ = 0;
+  // The last slot of this ballot that is durable on this member.
+  uint64_t last_stored_slot_ = 0;
   std::deque<QueuedCommand> queue_;
   size_t queued_bytes_ = 0;
   std::deque<Proposal> proposals_;

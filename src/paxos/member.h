@@ -43,7 +43,10 @@ class Member final : public ReplicatedLog {
   uint64_t GetProofRound() const override { return leader_.GetProofSequence(); }
   void MarkProven() override { context_.store.EditState().clear_doubt(); }
   bool IsStoredOnAllVoters() const override {
-    return IsLeader() && leader_.GetFollowers().HaveAllAccepted(context_.GetChosenSlot());
+    return IsLeader() && leader_.GetFollowers().CountWithoutSlot(context_.GetChosenSlot()) == 0;
+  }
+  bool IsStoredTwiceInEveryQuorum() const override {
+    return IsLeader() && leader_.CountVotersWithoutLastValue() + 2 <= context_.GetQuorumSize();
   }
   size_t GetVoterCount() const override { return context_.configuration.voters_size(); }
   int64_t GetTimeoutFactor() const override {

@@ -134,6 +134,9 @@ class ReplicatedLog {
   virtual void MarkProven() = 0;
   // Whether this member leads, and every other voter has stored the last chosen value.
   virtual bool IsStoredOnAllVoters() const = 0;
+  // Whether this member leads, and every quorum includes two voters that have stored the last
+  // chosen value. No election then loses the value, even if one voter returns as an old image.
+  virtual bool IsStoredTwiceInEveryQuorum() const = 0;
   virtual size_t GetVoterCount() const = 0;
   // Multiplies election_timeout. It exceeds 1 while members have been taken for failed repeatedly.
   virtual int64_t GetTimeoutFactor() const = 0;

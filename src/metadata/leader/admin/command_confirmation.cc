@@ -107,7 +107,8 @@ Task<bool> InformWitnesses(LeaderContext& context, const StoreMonitor& monitor,
   // A voter that has returned confirms what it has stored only with its next vote.
   const Status status = co_await context.log.Commit(pb::Command());
   co_await Sleep(context.node.loop, kLastVoteTimeout);
-  co_return status.ok() && context.log.GetLog().IsStoredOnAllVoters();
+  const paxos::ReplicatedLog& log = context.log.GetLog();
+  co_return status.ok() && (log.IsStoredOnAllVoters() || log.IsStoredTwiceInEveryQuorum());
 }
 
 Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,

@@ -7,8 +7,8 @@ namespace petal {
 
 // Runs `handler`, which executes `request`. If the request changes the global state, its success is
 // withheld until a store has made the change durable, in its own records or else in a backup. So
-// a metadata recovery keeps it, and no recovery has replaced this group. Unless every metadata
-// server has the change, enough storage servers must also know of it that no StateProof misses it.
+// a metadata recovery keeps it, and no recovery has replaced this group. Unless every quorum
+// has the change twice, enough storage servers must also know of it that no StateProof misses it.
 // Such a request runs only if `client` still answers, and so has not abandoned this attempt.
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
                                      ServerSessions& sessions, BackupWriter& backups,
