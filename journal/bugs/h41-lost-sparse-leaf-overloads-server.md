@@ -12,11 +12,13 @@
 **Fix.** A *lost run* is a range of blocks with equal records, of which some are lost and none has data. The repair and the scrub no longer list a run of over 16,384 records.
 They fetch the other replica's index, cut the run at each of its records and zero runs, and at each change and cursor of either replica (`FindUniformEnd`).
 `ResolveLostRecords` has no other input that depends on the block, so its result for the first block of a part holds for all, and one install applies it.
-A part that no replica can change is skipped and stays damaged. A lost run is not divided into leaves, and stays in the log if it exceeds one.
+Each part is followed by a pause of four times its duration. A part that no replica can change is skipped and stays damaged, and the scrub of a peer skips the run too. A lost run is not divided into leaves, and stays in the log if it exceeds one.
+
+The tester's case now takes about 5 s, without a bypass. With 510 snapshots it took 8 and 9 s on an overloaded machine, and the server was bypassed once in one of those two runs.
 
 **What still takes time by the records.** A copy or a sync that transfers lost records; a run that the other replica has lost too; and a pass in which a spare only lowers the version bounds.
 These proceed in bounded steps.
 
-**Cost.** A leaf of over 1 MiB stays in the cache for 1 s after its use, also beyond the cache's limit. A lost run takes up to about 7 KiB of the log until it is restored.
+**Cost.** A leaf of over 1 MiB stays in the cache for 1 s after its use, also beyond the cache's limit. A lost run takes up to 16 KiB of the log until it is restored.
 
 **Tests.** `LostRunRepairTest`, `LostRunTest`, `LostRecordsTest.UniformPartEndsAtEachDifferenceOfTheInput`, and `SparseLeafTest.LostLeafBelowManySnapshotsIsRestoredInFewSteps`.

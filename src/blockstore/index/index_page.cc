@@ -68,9 +68,12 @@ BlockMask PageLayer::SelectRecords(RecordKind kind) const {
   BlockMask selected;
   if (entries.GetSize() == data_block_count) return selected;
   // The hundreds of layers of a lost leaf mostly hold one kind each.
+  const Location location = kind == RecordKind::kLost       ? IndexEntry::kLostLocation
+                            : kind == RecordKind::kWhiteout ? IndexEntry::kWhiteoutLocation
+                                                            : IndexEntry::kDamagedLocation;
   uint32_t count = 0;
   entries.ForEachChunk([&](std::span<const IndexEntry> chunk) {
-    count += std::ranges::count(chunk, kind, &IndexEntry::GetKind);
+    for (const IndexEntry entry : chunk) count += entry.location == location ? 1 : 0;
   });
   if (count == 0) return selected;
   if (count == entries.GetSize()) return stored;

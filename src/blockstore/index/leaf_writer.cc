@@ -11,6 +11,8 @@ namespace {
 // Bounds the blocks that the loss of a leaf affects. A leaf of more blocks has no device block.
 constexpr uint64_t kMaxStoredLeafBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxUnstoredLeafSize = 128;
+// A lost run stays in the delta, and can exceed a leaf. Each mutation would then rewrite it.
+constexpr size_t kLostRunDeltaFactor = 4;
 
 // Returns no bytes if `blocks` have no records.
 ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
@@ -135,7 +137,10 @@ void LeafWriter::SettleLeaf(SegmentId segment, const LeafEntry& entry, BlockInde
 
 bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
   const BlockIndex& index = leaf.cached->index;
-  return leaf.GetDelta().size() + patches_.size() > max_leaf_size_ || index.GetEncodedSize() == 0 ||
+  const bool may_be_lost_run =
+      !leaf.header.address.IsStored() && leaf.header.summary.HasFlag(LeafSummary::kDamageFlag);
+  const size_t max_delta_size = max_leaf_size_ * (may_be_lost_run ? kLostRunDeltaFactor : 1);
+  return leaf.GetDelta().size() + patches_.size() > max_delta_size || index.GetEncodedSize() == 0 ||
          index.GetDataBlockCount() < leaf.header.summary.stored_data_block_count / 2;
 }
 

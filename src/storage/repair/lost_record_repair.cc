@@ -10,9 +10,12 @@
 namespace petal {
 namespace {
 
-// The uniform parts of a lost run that one call resolves, and the pause after each.
+// The uniform parts of a lost run that one call resolves.
 constexpr int kMaxPartCount = 32;
-constexpr Duration kPartInterval = 1ms;
+// Below hundreds of snapshots, a part occupies the thread for milliseconds. The pause after it is
+// this multiple of that time, and at least the minimum.
+constexpr int kPartPauseFactor = 4;
+constexpr Duration kMinPartPause = 1ms;
 
 std::vector<Change> ListChanges(const BlockStore& blocks, SegmentId segment, BlockRange range) {
   std::vector<Change> changes;
@@ -165,14 +168,19 @@ Task<StatusOr<bool>> RebuildLostRun(LocalStore& store, RepairSource source, Segm
                             FetchContent::kIndexAndHistory));
   BlockRange rest = witness.ranges.front();
   PartResult part;
-  const auto rebuild = [&] { return RebuildUniformPart(store, segment, rest, witness, part); };
+  EventLoop& loop = store.GetContext().node.loop;
+  Time start_time;
+  const auto rebuild = [&] {
+    start_time = loop.GetTime();
+    return RebuildUniformPart(store, segment, rest, witness, part);
+  };
   for (int count = 0; count < kMaxPartCount && rest.GetCount() > 0; ++count) {
     PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store, rebuild));
     if (count == 0) run.end = part.is_changed ? run.begin : part.end;
     if (!part.is_changed) break;
     MarkCovered("repair.lost_run_rebuilt");
     rest.begin = part.end;
-    co_await Sleep(store.GetContext().node.loop, kPartInterval);
+    co_await Sleep(loop, std::max(kMinPartPause, kPartPauseFactor * (loop.GetTime() - start_time)));
   }
   co_return run.GetCount() > 0 && part.is_unproven;
 }

@@ -125,6 +125,13 @@ void LimitToStep(const BlockStore& blocks, SegmentId segment, uint64_t max_count
     return count;
   };
   if (longer == ranges || count_other_records(ranges) > max_count / 2) return;
+  // The next step restores a long run by ranges, unless that has just failed for its first block.
+  const auto begins_long_run = [&](uint64_t block) {
+    return FindLongLostRun(blocks, segment, {block, longer.front().end}).record_count > 0;
+  };
+  if (ranges.front().end < longer.front().end && begins_long_run(ranges.front().end) &&
+      !begins_long_run(ranges.front().begin))
+    return;
   for (uint64_t count = kMaxLostStepRecordCount; count > max_count; count /= 4) {
     LimitRanges(blocks, segment, Tombstones::kHidingData, count, longer);
     if (count_other_records(longer) <= max_count) return ranges.swap(longer);

@@ -98,18 +98,24 @@ CallResult ListRecords(const Replica& replica, const pb::ListRecords& request) {
   if (blocks.begin >= blocks.end || blocks.end > kSegmentBlockLimit) {
     return absl::InvalidArgumentError("invalid block range");
   }
-  blocks.end =
-      store.FindRangeEnd(replica.GetId(), blocks, Tombstones::kHidingData, kMaxListedRecordCount)
-          .end;
-  PETAL_ASSIGN_OR_RETURN(const std::vector<BlockRange> written,
+  // Lost records match any content, so the peer ignores a long run of them like newer writes.
+  const BlockStore::RangeEnd lost = store.FindLostRunEnd(replica.GetId(), blocks);
+  const bool is_lost = lost.record_count > kMaxListedRecordCount;
+  blocks.end = is_lost ? lost.end
+                       : store
+                             .FindRangeEnd(replica.GetId(), blocks, Tombstones::kHidingData,
+                                           kMaxListedRecordCount)
+                             .end;
+  PETAL_ASSIGN_OR_RETURN(std::vector<BlockRange> written,
                          ListBlocksWrittenAfter(replica, Decode(request.position()), blocks));
+  if (is_lost) written.assign(1, blocks);
   pb::Response response;
   pb::Records& answer = *response.mutable_records();
   *answer.mutable_progress() = Encode(replica.GetProgress());
   *answer.mutable_layers() = Encode(store.GetLayers(replica.GetId()));
   *answer.mutable_newer_writes() = Encode(written);
   answer.set_end_block(blocks.end);
-  EncodeRecords({.records = store.ListRecords(replica.GetId(), blocks)}, answer);
+  if (!is_lost) EncodeRecords({.records = store.ListRecords(replica.GetId(), blocks)}, answer);
   return response;
 }
 
