@@ -1,15 +1,16 @@
-# commands-5: three repetitions with `--request-id` succeed wrongly (open)
+# commands-5: three repetitions with `--request-id` succeeded wrongly
 
 **Found by** an independent tester (a model) of the commands. 0.6.0 has the first two as well.
 
-| repetition | effect | cause |
-|---|---|---|
-| `disk attach`, after the attachment has ended and that name is attached to the gateway again | It prints the newer attachment's URI, which can be another disk's. | The answer is looked up by name and gateway. The state has only the request's key, and not the attachment's ID. |
-| `server remove --no-wait`, after the server has rejoined and stopped again | It expels the server again, also in a maintenance. | The expulsion records no key. |
-| `server drain --no-wait`, after `metadata recover` | It exits with 0, and nothing drains. | The recovery cancels drains, but does not mark their keys as undone. |
+| repetition | effect | cause | fix |
+|---|---|---|---|
+| `disk attach`, after the attachment has ended and that name is attached to the gateway again | It printed the newer attachment's URI, which can be another disk's. | The answer is looked up by name and gateway. The state had only the request's key. | The request's record has the ID of the attachment that it created or found. The leader refuses an answer with another ID. |
+| `server remove --no-wait`, after the server has rejoined and stopped again | It expelled the server again, also in a maintenance. | The expulsion recorded no key. | The expulsion remembers the request's start key in the same command. A request with that key expels nothing, and fails if it would have to. |
+| `server drain --no-wait`, after `metadata recover` | It exited with 0, and nothing drained. | The recovery cancels drains, but did not mark their keys as undone. | The record names the drained server. A recovery that cancels a drain of that server or of one of its devices marks the record. |
 
-**Tried.** Nothing yet. The first needs the attachment's ID beside the key, also when the first run found an existing attachment.
+**Cost.** The first and third fix need feature level 4. At level 3 the start key follows the expulsion in a second command.
+
+**Tests.** In `RequestIdTest`: `RepeatedAttachReportsNoNewerAttachment`, `RepeatedAttachOfASnapshotReportsNoNewerAttachment`, `RepeatedRemovalDoesNotExpelAServerThatHasReturned`,
+`RepeatedDrainIsRefusedIfARecoveryCancelledIt` and `RepeatedDeviceDrainIsRefusedIfARecoveryCancelledIt`.
 
 The same tester saw `disk export vm@ FILE` print two lines, and it, `credential issue viewer a/b` and `bench --duration 0s` exit with 1 instead of 2.
-
-**Tests.** The expected failures `KnownBugRepeatedAttachReportsANewerAttachment` and `KnownBugRepeatedDrainSucceedsAlthoughARecoveryUndidIt`. The removal has none.

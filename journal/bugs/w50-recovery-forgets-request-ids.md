@@ -19,7 +19,7 @@ changed. If the recovery finds only older ones, the repetition is refused, since
 Refusing unknown IDs after a recovery: a new ID looks the same.
 
 **Cost.** It needs feature level 4. Each device reserves 256 KiB for keys, which it receives and rewrites at each start, and writes one more block for each
-new key. A table that grew on demand kept full devices from confirming deletions. A device below 128 MiB has room for only the newest keys, and so has any device if
-thousands are of large snapshot groups; older keys then come from the backup. A command with an ID that changes no disk waits for a backup.
+new key. A table that grew on demand kept full devices from confirming deletions. Small devices and large snapshot groups need [a further rule](commands-7-groups-evict-request-ids.md).
+A command with an ID that changes no disk waits for a backup.
 
 **Tests.** `RequestIdTest` and `UndoneRequestTest`.

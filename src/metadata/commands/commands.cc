@@ -230,6 +230,28 @@ std::optional<uint64_t> FindCreationKey(const GlobalState& state, const pb::Admi
   return state.FindDisk(deletion.disk())->FindSnapshot(deletion.snapshot())->idempotency_key();
 }
 
+// Returns 0 if the disk or snapshot of `request` is not attached to its gateway.
+uint64_t FindAttachmentId(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
+  const DiskState* disk = state.FindDisk(GetDiskName(request.name()));
+  if (disk == nullptr) return 0;
+  const std::string& disk_name = disk->record.name();
+  if (request.name() == disk_name)
+    return GetAttachment(disk->record.attachment_records(), request.gateway()).id();
+  const pb::SnapshotRecord* snapshot =
+      disk->FindSnapshot(request.name().substr(disk_name.size() + 1));
+  return snapshot == nullptr
+             ? 0
+             : GetAttachment(snapshot->attachment_records(), request.gateway()).id();
+}
+
+// Returns 0 unless `request` starts the drain of a server or of one of its devices.
+ServerId FindDrainedServer(const GlobalState& state, const pb::AdminRequest& request) {
+  if (request.drain_server().cancel() || request.drain_device().cancel()) return 0;
+  const pb::ServerRecord* server = state.FindServer(
+      request.has_drain_server() ? request.drain_server().name() : request.drain_device().name());
+  return server == nullptr ? 0 : server->id();
+}
+
 // Runs `mutation`, and remembers the key of `command` with the changes that make up its effect.
 void ApplyRequest(GlobalState& state, const pb::Command::Admin& command, const Mutation& mutation) {
   const pb::AdminRequest& request =
@@ -255,6 +277,12 @@ void ApplyRequest(GlobalState& state, const pb::Command::Admin& command, const M
     change.set_disk(disk->record.id());
     change.set_epoch(disk->record.epoch());
   }
+  if (request.has_attach_disk()) {
+    record.set_attachment_id(command.has_finished_request()
+                                 ? command.attachment_id()
+                                 : FindAttachmentId(state, request.attach_disk()));
+  }
+  record.set_drained_server(FindDrainedServer(state, request));
   // Every store records revocations.
   record.set_needs_backup(record.changes().empty() && !request.has_revoke_credentials());
   state.RememberRequest(std::move(record));

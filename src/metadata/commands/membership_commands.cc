@@ -334,6 +334,12 @@ void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
     state.PutStore(record);
     if (command.restores_labels()) ReplaceStores(state, record, /*is_new=*/false);
   }
+  if (command.idempotency_key() == 0) return;
+  pb::RequestRecord request;
+  request.set_idempotency_key(command.idempotency_key());
+  request.set_epoch(state.epoch);
+  request.set_needs_backup(true);
+  state.RememberRequest(std::move(request));
 }
 
 void RecordFailureHistories(GlobalState& state, const pb::Command::FailureHistories& command) {

@@ -34,7 +34,10 @@ void RebuildRequests(GlobalState& state, const SurveyedStores& stores,
       const auto [entry, is_new] =
           records.try_emplace({record.epoch(), record.idempotency_key()}, record);
       // Some stores may have had no update since an earlier recovery.
-      if (record.is_undone()) entry->second.set_is_undone(true);
+      const bool is_undone = record.is_undone() || entry->second.is_undone();
+      // A RequestTable may have omitted the changes.
+      if (!record.changes().empty()) entry->second = record;
+      entry->second.set_is_undone(is_undone);
     }
   }
   const auto is_kept = [&](const auto& change) { return IsChangeKept(state, disks, change); };

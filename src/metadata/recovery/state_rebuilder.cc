@@ -99,6 +99,12 @@ void AddPlaceholderIfNeeded(GlobalState& state) {
       server.name()));
 }
 
+void MarkDrainRequestsUndone(GlobalState& state, ServerId server) {
+  for (pb::RequestRecord& record : state.request_records) {
+    if (record.drained_server() == server) record.set_is_undone(true);
+  }
+}
+
 // They may have been cancelled since.
 void CancelDrains(GlobalState& state) {
   for (const auto& [id, server] : state.servers) {
@@ -106,6 +112,7 @@ void CancelDrains(GlobalState& state) {
     pb::ServerRecord record = server;
     record.set_is_draining(false);
     state.PutServer(record);
+    MarkDrainRequestsUndone(state, id);
     state.AddEvent(fmt::format("the metadata recovery stopped draining {}", record.name()));
   }
   for (const auto& [id, store] : state.stores) {
@@ -113,6 +120,7 @@ void CancelDrains(GlobalState& state) {
     pb::StoreRecord record = store.record;
     record.clear_drain_state();
     state.PutStore(record);
+    MarkDrainRequestsUndone(state, record.server());
     state.AddEvent(fmt::format("the metadata recovery stopped draining device {} of {}",
                                record.label(), state.GetServerOf(id).name()));
   }

@@ -1,7 +1,6 @@
 // A request with a --request-id is applied once, also across a metadata recovery.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -9,6 +8,8 @@
 
 namespace petal {
 namespace {
+
+using ::testing::HasSubstr;
 
 class RequestIdTest : public RecoveryScenario {
  protected:
@@ -40,11 +41,11 @@ class RequestIdTest : public RecoveryScenario {
     return status.value_or(absl::DeadlineExceededError("no answer"));
   }
 
-  void RecoverAndRepeat(const std::string& action, const std::string& fields) {
+  void RecoverAndRepeat(const std::string& action, const std::string& fields, uint64_t key = kKey) {
     DestroyMetadata();
     ASSERT_OK(RecoverAndStart());
     ASSERT_OK(cluster_.WaitUntilHealthy());
-    ASSERT_OK(CallWithKey(action, fields));
+    ASSERT_OK(CallWithKey(action, fields, key));
   }
 
   void RecreateDiskUnderNewLeader(bool has_request_id) {
@@ -271,30 +272,123 @@ TEST_F(RequestIdTest, GroupWithAMissingSnapshotIsNotReportedAsCreated) {
   const std::string group =
       fmt::format("members {{ {} }} members {{ disk: 'other' snapshot: 'daily' }}", kSnapshot);
   EXPECT_THAT(GetMessage(CallWithKey("create_snapshot_group", group)),
-              ::testing::HasSubstr("only 1 of the 2 snapshots"));
+              HasSubstr("only 1 of the 2 snapshots"));
 }
 
-TEST_F(RequestIdTest, KnownBugRepeatedAttachReportsANewerAttachment) {
+TEST_F(RequestIdTest, RepeatedAttachReportsNoNewerAttachment) {
   const std::string attachment = "name: 'other' gateway: 'gateway-0'";
   ASSERT_OK(cluster_.CallAdmin("create_disk", kCreation));
-  ASSERT_OK(CallWithKey("attach_disk", attachment));
+  // The second request finds an existing attachment.
+  for (const uint64_t key : {kKey, kKey + 1, kKey, kKey + 1})
+    ASSERT_OK(CallWithKey("attach_disk", attachment, key));
   ASSERT_OK(cluster_.CallAdmin("detach_disk", attachment));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
-  const bool is_accepted = CallWithKey("attach_disk", attachment).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+  ASSERT_OK(CallWithKey("attach_disk", attachment, kKey + 2));
+  for (const uint64_t key : {kKey, kKey + 1})
+    EXPECT_THAT(GetMessage(CallWithKey("attach_disk", attachment, key)), HasSubstr("has ended"));
+  ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("attach_disk", attachment, kKey + 2));
+  EXPECT_THAT(GetMessage(CallWithKey("attach_disk", attachment)), HasSubstr("has ended"));
 }
 
-TEST_F(RequestIdTest, KnownBugRepeatedDrainSucceedsAlthoughARecoveryUndidIt) {
+TEST_F(RequestIdTest, RepeatedAttachOfASnapshotReportsNoNewerAttachment) {
+  const std::string attachment = "name: 'disk@daily' gateway: 'gateway-0'";
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  for (int index = 0; index < 2; ++index) ASSERT_OK(CallWithKey("attach_disk", attachment));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", attachment));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
+  EXPECT_THAT(GetMessage(CallWithKey("attach_disk", attachment)), HasSubstr("has ended"));
+}
+
+TEST_F(RequestIdTest, RepeatedDrainIsRefusedIfARecoveryCancelledIt) {
+  ASSERT_OK(CallWithKey("drain_server", "name: 'storage-2'", kKey + 1));
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-2' cancel: true"));
   ASSERT_OK(CallWithKey("drain_server", "name: 'storage-3'"));
+  ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("drain_server", "name: 'storage-2'", kKey + 1));
+  EXPECT_THAT(GetMessage(CallWithKey("drain_server", "name: 'storage-3'")),
+              HasSubstr("may have undone"));
+}
+
+TEST_F(RequestIdTest, RepeatedDeviceDrainIsRefusedIfARecoveryCancelledIt) {
+  const pb::ServerInfo server = cluster_.CallAdmin("list_servers").value().servers(0);
+  const std::string drain =
+      fmt::format("name: '{}' device: '{}'", server.name(), server.devices(0).label());
+  ASSERT_OK(CallWithKey("drain_device", drain));
   DestroyMetadata();
   ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(GetMessage(CallWithKey("drain_device", drain)), HasSubstr("may have undone"));
+}
+
+TEST_F(RequestIdTest, RepeatedRemovalDoesNotExpelAServerThatHasReturned) {
+  StorageNode& server = *ListReplicas("current").front();
+  const std::string name = fmt::format("name: '{}'", server.GetName());
+  const auto count_expulsions = [&] {
+    const pb::AdminResponse response = cluster_.CallAdmin("list_events").value();
+    return std::ranges::count_if(response.events(), [](const pb::Event& event) {
+      return event.text().starts_with("an operator expelled");
+    });
+  };
+  // As with --no-wait, the first run ends after the expulsion.
+  const auto start_removal = [&] {
+    std::optional<Status> status;
+    TaskScope tasks;
+    tasks.Spawn(SendRequest(MakeKeyedRequest("remove_server", name, kKey, true), status));
+    simulation_.RunFor(20ms);
+    return status.value_or(absl::OkStatus());
+  };
+  server.Kill();
+  simulation_.RunFor(2s);
+  ASSERT_OK(start_removal());
+  ASSERT_EQ(count_expulsions(), 1);
+  server.Start();
   ASSERT_OK(cluster_.WaitUntilHealthy());
-  const bool is_accepted = CallWithKey("drain_server", "name: 'storage-3'").ok();
-  const SimulatedCluster::AdminResult listing = cluster_.CallAdmin("list_servers");
-  ASSERT_OK(listing);
-  const bool is_draining = std::ranges::any_of(
-      listing->servers(), [](const auto& server) { return server.state().starts_with("drain"); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_accepted, is_draining), "is_accepted");
+  simulation_.RunFor(60s);
+  server.Kill();
+  simulation_.RunFor(2s);
+  EXPECT_THAT(GetMessage(start_removal()), HasSubstr("does not expel"));
+  EXPECT_EQ(count_expulsions(), 1);
+}
+
+TEST_F(RequestIdTest, LargeSnapshotGroupsEvictNoKey) {
+  std::vector<std::string> names;
+  for (int index = 0; index < 64; ++index) {
+    names.push_back(fmt::format("member-{}", index));
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk", fmt::format("name: '{}' size_bytes: 4096 slot_count: 2", names.back())));
+  }
+  const auto describe_group = [&](int index) {
+    std::string fields;
+    for (const std::string& name : names)
+      fields += fmt::format("members {{ disk: '{}' snapshot: 'group-{}' }}", name, index);
+    return fields;
+  };
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  simulation_.RunFor(25s);
+  ASSERT_OK(CallWithKey("delete_snapshot", kSnapshot));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  // All of these keys select the same value of a RequestTable with up to 16 values.
+  const auto get_key = [](int index) { return kKey + uint64_t{2} * 720720 * (index + 1); };
+  for (int index = 0; index < 16; ++index)
+    ASSERT_OK(CallWithKey("create_snapshot_group", describe_group(index), get_key(index)));
+  ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("delete_snapshot", kSnapshot));
+  EXPECT_EQ(ShowDisk().snapshots_size(), 1);
+  ASSERT_OK(CallWithKey("create_snapshot_group", describe_group(0), get_key(0)));
+}
+
+class SmallDeviceRequestIdTest : public RequestIdTest {
+ protected:
+  SmallDeviceRequestIdTest() : RequestIdTest({.drive_size = 8 * kMiB}) {}
+};
+
+TEST_F(SmallDeviceRequestIdTest, LaterRequestsEvictNoKey) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  simulation_.RunFor(25s);
+  ASSERT_OK(CallWithKey("delete_snapshot", kSnapshot));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", kSnapshot));
+  for (int index = 1; index <= 600; ++index) {
+    ASSERT_OK(CallWithKey("limit_disk", fmt::format("name: 'disk' iops: {}", 1000 + index),
+                          kKey + index));
+  }
+  ASSERT_NO_FATAL_FAILURE(RecoverAndRepeat("delete_snapshot", kSnapshot));
+  EXPECT_EQ(ShowDisk().snapshots_size(), 1);
 }
 
 class LateGroupTest : public RequestIdTest {
@@ -375,8 +469,7 @@ TEST_F(UndoneRequestTest, RepetitionIsRefusedIfOnlyItsKeyHasSurvived) {
   }
   ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
-  EXPECT_THAT(GetMessage(CallWithKey("delete_disk", "name: 'disk'")),
-              ::testing::HasSubstr("may have undone"));
+  EXPECT_THAT(GetMessage(CallWithKey("delete_disk", "name: 'disk'")), HasSubstr("may have undone"));
   EXPECT_EQ(ShowDisk().size_bytes(), 4096);
 }
 

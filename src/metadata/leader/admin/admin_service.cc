@@ -147,6 +147,12 @@ size_t CountFinishedSnapshots(const GlobalState& state, uint64_t key) {
   return count;
 }
 
+// Returns whether `request` creates snapshots, and each of them exists.
+bool HasAllSnapshots(const GlobalState& state, const pb::AdminRequest& request) {
+  const size_t count = ListNewSnapshots(request).size();
+  return count != 0 && CountFinishedSnapshots(state, request.idempotency_key()) == count;
+}
+
 // A group finishes in one command, but a metadata recovery takes each disk's record separately.
 Status CheckGroupIsWhole(const GlobalState& state, const pb::AdminRequest& request) {
   const size_t member_count = request.create_snapshot_group().members_size();
@@ -172,7 +178,10 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
   PETAL_CO_RETURN_IF_ERROR(
       CheckFeatureLevel(GetRequiredFeature(request), context_.state.feature_level));
-  PETAL_CO_RETURN_IF_ERROR(CheckNotUndone(context_.state, request));
+  if (Status status = CheckNotUndone(context_.state, request);
+      !status.ok() && !HasAllSnapshots(context_.state, request)) {
+    co_return status;
+  }
   PETAL_CO_RETURN_IF_ERROR(CheckGroupIsWhole(context_.state, request));
   if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
@@ -184,6 +193,7 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
     status = co_await change;
   }
   if (!status.ok()) co_return status;
+  PETAL_CO_RETURN_IF_ERROR(CheckSameAttachment(context_.state, request, response.admin()));
   if (request.show_disk().lists_clients()) {
     pb::DiskInfo& disk = *response.mutable_admin()->mutable_disks(0);
     co_await AddExportClients(gateways_, disk);
@@ -232,7 +242,7 @@ Task<Status> AdminService::DispatchOnce(const pb::AdminRequest& request,
     if (request.has_replace_metadata_server())
       PETAL_CO_RETURN_IF_ERROR(co_await AdmitReplacement(request));
     PETAL_CO_RETURN_IF_ERROR(co_await Dispatch(request, response));
-    co_return co_await RememberKey(context_, key, request);
+    co_return co_await RememberKey(context_, key, request, response.endpoint().attachment().id());
   }
   if (IsCompleteOnceRemembered(request)) co_return absl::OkStatus();
   Status status;
@@ -621,11 +631,22 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
         AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(context_, monitor_, reporter_, store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
+  const bool expels = !stores.empty() && !server->is_draining();
+  const uint64_t start_key = IsRepeatable(state, request) ? GetStartKey(request) : 0;
+  if (expels && start_key != 0 && state.HasSeenKey(start_key)) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "{} has been in use since this removal began, so its repetition does not expel it; to "
+        "remove it, use a new --request-id",
+        name));
+  }
   for (const StoreId store : state.server_stores.at(server->id()))
     membership_.GetEarlyEvacuation().SkipDelayOfPeers(store);
-  if (stores.empty() || server->is_draining()) co_return status;
-  std::string event = fmt::format("an operator expelled {}", name);
-  PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));
+  if (expels) {
+    std::string event = fmt::format("an operator expelled {}", name);
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await membership_.SetExpelled(stores, true, std::move(event), start_key));
+  }
+  if (start_key != 0) PETAL_CO_RETURN_IF_ERROR(co_await RememberKey(context_, start_key, request));
   co_return status;
 }
 

@@ -72,8 +72,10 @@ Task<> MembershipManager::Run() {
 }
 
 Task<Status> MembershipManager::SetExpelled(std::vector<StoreId> stores, bool is_expelled,
-                                            std::string event) {
+                                            std::string event, uint64_t idempotency_key) {
   pb::Command command;
+  if (context_.state.feature_level >= kFeatureLevelV07)
+    command.mutable_set_expelled()->set_idempotency_key(idempotency_key);
   command.mutable_set_expelled()->mutable_stores()->Add(stores.begin(), stores.end());
   command.mutable_set_expelled()->set_is_expelled(is_expelled);
   command.add_events(std::move(event));

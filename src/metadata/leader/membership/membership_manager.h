@@ -32,7 +32,9 @@ class MembershipManager {
   // one of the two holds.
   Task<bool> RelieveStore(StoreId store, double max_fill);
 
-  Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
+  // From feature level 4, the same command remembers an `idempotency_key` other than 0.
+  Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event,
+                           uint64_t idempotency_key = 0);
   // It is expelled, and can complete no write.
   bool IsFenced(const StoreState& store) const { return fence_.IsFenced(store); }
 
