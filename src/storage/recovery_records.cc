@@ -14,14 +14,30 @@ constexpr int kMaxHintedDeletionCount = 16;
 // As many as a cluster has disks, which could all be deleted between two backups.
 constexpr size_t kMaxStoredDeletionCount = 32768;
 constexpr size_t kMaxStoredTermCount = 4096;
+// Limits the backup on a full device.
+constexpr uint64_t kDeviceBytesPerBackupByte = 1000;
 
 uint32_t GetDiskKey(DiskId disk) { return disk / kDisksPerKey % BlobTable::kKeyCount; }
 
 Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk& chunk) {
-  if (store.IsPastRepairLimit(RepairUrgency::kBackground))
+  const bool is_full = store.IsPastRepairLimit(RepairUrgency::kBackground);
+  // A command may wait for a backup, so a small one may use the space above the limits of repair.
+  if (is_full && chunk.chunk_count() * chunk.data().size() >
+                     store.GetBlocks().GetUsage().capacity_bytes / kDeviceBytesPerBackupByte) {
     return absl::ResourceExhaustedError("the device is full");
-  if (chunk.index() == 0) table.DeleteAllValues();
+  }
+  // An overwrite needs no free space, and keeps the earlier backup if it fails.
+  const bool overwrites_backup = is_full && table.ListKeys().size() == 1;
+  if (chunk.index() == 0 && !overwrites_backup) table.DeleteAllValues();
   return table.PutValue(chunk.index(), chunk.SerializeAsString());
+}
+
+// Allocates one block, which a small backup can overwrite on a completely full device. A recovery
+// treats this chunk of epoch 0 as an absent one.
+void ReserveBackupBlock(BlobTable& table) {
+  pb::BackupChunk chunk;
+  chunk.set_chunk_count(1);
+  if (table.ListKeys().empty()) table.PutValue(0, chunk.SerializeAsString()).IgnoreError();
 }
 
 pb::Response ListSegments(const LocalStore& store) {
@@ -123,7 +139,7 @@ void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
     if (records.store.GetId() == 0) continue;
     UpdateHints(records, update);
     UpdateHistory(records, update);
-    records.request_table.MarkChanges(update);
+    if (records.request_table.MarkChanges(update)) ReserveBackupBlock(records.backup_table);
     for (const uint64_t serial : update.revoked_serials()) {
       records.have_removals_changed |= records.revoked_serials.insert(serial).second;
     }

@@ -1,15 +1,18 @@
 #include "simulation/scenarios/recovery_scenario.h"
+#include "storage/blob_table.h"
 
 namespace petal {
 namespace {
 
 class CommandConfirmationTest : public RecoveryScenario {
  protected:
-  CommandConfirmationTest() : RecoveryScenario({.storage_count = 4}, /*slot_count=*/2) {}
+  explicit CommandConfirmationTest(uint64_t drive_size = ClusterConfig().drive_size)
+      : RecoveryScenario({.storage_count = 4, .drive_size = drive_size}, /*slot_count=*/2) {}
 
   // Renames the disk `outage_duration` after one of its servers has failed, and then loses the
-  // other server and the metadata.
-  void RenameAndRecover(Duration outage_duration) {
+  // other server and the metadata. `before_recovery` runs in between.
+  void RenameAndRecover(
+      Duration outage_duration, const std::function<void()>& before_recovery = [] {}) {
     ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
     simulation_.RunFor(15s);
     const std::vector<StorageNode*> homes = ListReplicas("current");
@@ -18,6 +21,7 @@ class CommandConfirmationTest : public RecoveryScenario {
     ASSERT_OK(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'renamed'"));
     homes[1]->PowerOff();
     DestroyMetadata();
+    before_recovery();
     homes[0]->Start();
     ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {.accepts_data_loss = true}));
     for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
@@ -34,6 +38,56 @@ TEST_F(CommandConfirmationTest, CommandDuringAnOutageSurvivesTheLossOfTheDisksOt
 TEST_F(CommandConfirmationTest, CommandBeforeAnOutageIsDetectedSurvivesTheSameLoss) {
   ASSERT_NO_FATAL_FAILURE(RenameAndRecover(0s));
   ASSERT_OK(ShowRenamedDisk());
+}
+
+class FullDeviceConfirmationTest : public CommandConfirmationTest {
+ protected:
+  FullDeviceConfirmationTest() : CommandConfirmationTest(/*drive_size=*/16 * kMiB) {}
+
+  static constexpr SegmentId kFiller{.disk = 1000};
+
+  // A recovery would take the filler for a disk.
+  void DeleteFillers() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      if (node.GetServer() == nullptr) continue;
+      for (const BlockStore* store : node.GetStores())
+        const_cast<BlockStore*>(store)->DeleteReplica(kFiller);
+    }
+  }
+
+  // Fills the devices of the servers that have no replica of the disk, and deletes their backups.
+  void FillOtherServers(double fill) {
+    const std::vector<uint8_t> data(kBlockSize, 1);
+    const std::vector<StorageNode*> homes = ListReplicas("current");
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      if (std::ranges::count(homes, &node) != 0) continue;
+      for (const BlockStore* store : node.GetStores()) {
+        const_cast<BlockStore*>(store)->DeleteReplica({kReservedDiskId, BlobTable::kBackup});
+        simulation_.RunFor(10ms);
+        const auto limit = fill * static_cast<double>(store->GetUsage().capacity_bytes);
+        for (uint64_t block = 1; static_cast<double>(store->GetUsage().used_bytes) < limit;
+             ++block) {
+          ASSERT_OK(
+              const_cast<BlockStore*>(store)->Write(kFiller, {.version = {1, block}}, block, data));
+          simulation_.RunFor(10us);
+        }
+      }
+    }
+  }
+};
+
+TEST_F(FullDeviceConfirmationTest, CommandSurvivesBesideDevicesThatRefuseRepair) {
+  ASSERT_NO_FATAL_FAILURE(FillOtherServers(0.995));
+  ASSERT_NO_FATAL_FAILURE(RenameAndRecover(5s, [this] { DeleteFillers(); }));
+  ASSERT_OK(ShowRenamedDisk());
+}
+
+TEST_F(FullDeviceConfirmationTest, CommandThatNoSecondServerStoresDoesNotSucceed) {
+  ASSERT_NO_FATAL_FAILURE(FillOtherServers(1));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ListReplicas("current").front()->PowerOff();
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'renamed'").ok());
 }
 
 class HungServerConfirmationTest : public RecoveryScenario {

@@ -186,10 +186,13 @@ TEST_F(RefusedTombstoneTest, RefusedTrimAndLaterWritesWaitForASecondCopy) {
     GetCoverageCounts().erase("blockstore.tombstones_refused");
     ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
     simulation_.RunFor(10s);
+    if (trim_result_.has_value()) continue;
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kRead, 0, kMiB}, 1s));
+    // The overwrite of the other segment can add a block to the spare's log, in which the trim
+    // fits.
+    const Status status = cluster_.RunRequest(GetGateway(0), "thin", kOverwrite, 3s);
+    ASSERT_EQ(trim_result_, status.ok() ? std::optional(status) : std::nullopt);
   } while (trim_result_.has_value());
-  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kRead, 0, kMiB}, 1s));
-  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite, 3s).ok());
-  ASSERT_EQ(trim_result_, std::nullopt);
   killed.Start();
   ASSERT_TRUE(simulation_.RunUntil([&] { return trim_result_ == absl::OkStatus(); }, 5s));
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite));

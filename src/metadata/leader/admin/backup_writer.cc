@@ -48,17 +48,17 @@ BackupWriter::BackupWriter(LeaderContext& context, const StoreMonitor& monitor,
   tasks_.Spawn(RunBackups());
 }
 
-Future<bool> BackupWriter::RequestBackup() {
-  Future<bool> is_saved(context_.node.loop);
-  requests_.emplace(context_.state.epoch, is_saved.GetSetter());
-  AnswerRequests(saved_epoch_, /*is_saved=*/true);
+Future<std::set<ServerId>> BackupWriter::RequestBackup() {
+  Future<std::set<ServerId>> servers(context_.node.loop);
+  requests_.emplace(context_.state.epoch, servers.GetSetter());
+  AnswerRequests(saved_epoch_, saved_servers_);
   if (!requests_.empty() && wake_) wake_(true);
-  return is_saved;
+  return servers;
 }
 
-void BackupWriter::AnswerRequests(Epoch epoch, bool is_saved) {
+void BackupWriter::AnswerRequests(Epoch epoch, const std::set<ServerId>& servers) {
   while (!requests_.empty() && requests_.begin()->first <= epoch) {
-    requests_.extract(requests_.begin()).mapped()(is_saved);
+    requests_.extract(requests_.begin()).mapped()(servers);
   }
 }
 
@@ -84,8 +84,9 @@ Task<> BackupWriter::RunBackups() {
         EncodeBackup(state, context_.node.cluster.cluster_id, context_.workers);
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
     const Epoch epoch = state.epoch;
-    copy_count = co_await WriteCopies(backup, epoch);
-    AnswerRequests(epoch, /*is_saved=*/copy_count != 0);
+    const std::set<ServerId> servers = co_await WriteCopies(backup, epoch);
+    copy_count = servers.size();
+    AnswerRequests(epoch, servers);
     if (copy_count == 0) {
       co_await Sleep(context_.node.loop, kFailureDelay);
       continue;
@@ -97,7 +98,7 @@ Task<> BackupWriter::RunBackups() {
 }
 
 // One at a time, because a store drops its former backup at the first chunk.
-Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
+Task<std::set<ServerId>> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
   std::set<StoreId> tried_stores;
   std::set<ServerId> used_servers;
   while (used_servers.size() < kCopyCount && tried_stores.size() < 16 * kCopyCount) {
@@ -110,9 +111,10 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     used_servers.insert(server);
     if (used_servers.size() < 2) continue;
     saved_epoch_ = epoch;
-    AnswerRequests(epoch, /*is_saved=*/true);
+    saved_servers_ = used_servers;
+    AnswerRequests(epoch, used_servers);
   }
-  co_return used_servers.size();
+  co_return used_servers;
 }
 
 StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,

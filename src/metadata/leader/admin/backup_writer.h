@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "metadata/leader/membership/store_monitor.h"
@@ -14,16 +15,16 @@ class BackupWriter {
  public:
   BackupWriter(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers);
 
-  // Yields whether a backup with the present state is durable, once two servers have it or no
+  // Yields the servers that have a durable backup with the present state, once they are two or no
   // further copy can be written.
-  Future<bool> RequestBackup();
+  Future<std::set<ServerId>> RequestBackup();
 
  private:
   // Completes the requests for states up to `epoch`.
-  void AnswerRequests(Epoch epoch, bool is_saved);
+  void AnswerRequests(Epoch epoch, const std::set<ServerId>& servers);
   Task<> RunBackups();
-  // Returns the number of copies written. `backup` must be that of the present state.
-  Task<size_t> WriteCopies(const std::string& backup, Epoch epoch);
+  // Returns the servers that have stored a copy. `backup` must be that of the present state.
+  Task<std::set<ServerId>> WriteCopies(const std::string& backup, Epoch epoch);
   Task<Status> WriteCopy(StoreId store, const std::string& backup, Epoch epoch);
   // Returns 0 if every connected store is in `tried_stores` or on one of `used_servers`.
   StoreId ChooseStore(const std::set<StoreId>& tried_stores,
@@ -34,8 +35,9 @@ class BackupWriter {
   ServerSessions& servers_;
   // Of the last backup that has reached two servers.
   Epoch saved_epoch_ = 0;
+  std::set<ServerId> saved_servers_;
   // By the epoch to be saved.
-  std::multimap<Epoch, std::function<void(bool)>> requests_;
+  std::multimap<Epoch, std::function<void(std::set<ServerId>)>> requests_;
   std::function<void(bool)> wake_;
   TaskScope tasks_;
 };

@@ -57,12 +57,15 @@ std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& s
   return stores;
 }
 
-// Returns whether two servers have a connected store.
-bool HasTwoServers(const LeaderContext& context, const StoreMonitor& monitor,
-                   ServerSessions& sessions) {
+// Returns the number of servers that must store a change. A recovery may lack any one of them, so
+// it is 1 only if no second server has a connected store that is in use.
+size_t CountRequiredServers(const LeaderContext& context, const StoreMonitor& monitor,
+                            ServerSessions& sessions) {
   std::vector<StoreId> candidates;
-  for (const auto& [id, store] : context.state.stores) candidates.push_back(id);
-  return ChooseStores(monitor, sessions, candidates).size() >= 2;
+  for (const auto& [id, store] : context.state.stores) {
+    if (!store.record.is_expelled()) candidates.push_back(id);
+  }
+  return ChooseStores(monitor, sessions, candidates).size() >= 2 ? 2 : 1;
 }
 
 // Yields whether `count` of `stores`, a result of ChooseStores, have made their updates durable.
@@ -111,25 +114,39 @@ Task<bool> InformWitnesses(LeaderContext& context, const StoreMonitor& monitor,
   co_return status.ok() && (log.IsStoredOnAllVoters() || log.IsStoredTwiceInEveryQuorum());
 }
 
+// Yields whether enough servers have the present state, in the records of `candidates` or in a
+// backup.
+Task<bool> SaveState(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& sessions,
+                     BackupWriter& backups, std::vector<StoreId> candidates) {
+  // A cluster without stores cannot be recovered.
+  if (context.state.stores.empty()) co_return true;
+  const auto confirm_records = [&](size_t server_count) {
+    return RequestConfirmation(context, sessions, ChooseStores(monitor, sessions, candidates),
+                               server_count);
+  };
+  const bool is_confirmed =
+      co_await confirm_records(CountRequiredServers(context, monitor, sessions));
+  if (is_confirmed) co_return true;
+  const std::set<ServerId> backup_servers = co_await backups.RequestBackup();
+  const size_t required_count = CountRequiredServers(context, monitor, sessions);
+  if (backup_servers.size() >= required_count) co_return true;
+  // A full device takes no backup, but can still replace its records.
+  std::erase_if(candidates, [&](StoreId id) {
+    const StoreState* store = context.state.FindStore(id);
+    return store == nullptr || backup_servers.contains(store->record.server());
+  });
+  co_return co_await confirm_records(required_count - backup_servers.size());
+}
+
 Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
                           ServerSessions& sessions, BackupWriter& backups,
                           std::vector<StoreId> candidates, bool removes_server) {
-  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
-  // A cluster without stores cannot be recovered.
-  bool is_confirmed = context.state.stores.empty();
-  // A recovery may lack any one server.
-  const size_t server_count = HasTwoServers(context, monitor, sessions) ? 2 : 1;
-  if (!is_confirmed)
-    is_confirmed = co_await RequestConfirmation(context, sessions, stores, server_count);
-  if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
-  // Full devices take no backup.
-  if (!is_confirmed) {
-    is_confirmed = co_await RequestConfirmation(context, sessions,
-                                                ChooseStores(monitor, sessions, candidates), 1);
-  }
+  bool is_confirmed =
+      co_await SaveState(context, monitor, sessions, backups, std::move(candidates));
   if (!is_confirmed) {
     co_return absl::UnavailableError(
-        "the change is committed, but no storage server has confirmed it; check `petal status`");
+        "the change is committed, but no storage server has confirmed it, or only one of two; "
+        "check `petal status` for servers that are down or full");
   }
   is_confirmed = co_await InformWitnesses(context, monitor, sessions, removes_server);
   if (is_confirmed) co_return absl::OkStatus();
@@ -160,8 +177,8 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
     CallResult result = co_await handler;
     // These requests must work without storage servers, so only their keys are saved, if possible.
     if (result.ok() && request.has_request_id() && state.HasSeenKey(request.idempotency_key())) {
-      const bool is_saved = co_await backups.RequestBackup();
-      if (!is_saved) co_await RecordEpochOnWitnesses(context, monitor, sessions, 1);
+      const std::set<ServerId> backup_servers = co_await backups.RequestBackup();
+      if (backup_servers.empty()) co_await RecordEpochOnWitnesses(context, monitor, sessions, 1);
     }
     co_return result;
   }
@@ -180,7 +197,10 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   if (request.has_cancel_snapshot()) {
     const std::vector<std::string> members = ListGroupMembers(state, request.idempotency_key());
     bool is_saved = members.size() < 2;
-    if (!is_saved) is_saved = co_await backups.RequestBackup();
+    if (!is_saved) {
+      const std::set<ServerId> backup_servers = co_await backups.RequestBackup();
+      is_saved = backup_servers.size() >= CountRequiredServers(context, monitor, sessions);
+    }
     if (!is_saved) disk_names.insert(disk_names.end(), members.begin(), members.end());
   }
   for (size_t index = 1; index < disk_names.size(); ++index) {
