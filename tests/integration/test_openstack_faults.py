@@ -242,6 +242,31 @@ def test_clone_ignores_the_disk_of_an_earlier_attempt(cloud):
     verify_volume(cloud, wait_for_status(clone), data)
 
 
+@pytest.mark.parametrize("is_flattened", [False, True])
+def test_rescheduled_clone_keeps_the_content_before_a_revert(cloud, is_flattened):
+    start_cloud(cloud, scheduler_attempt_count=3)
+    source = cloud.create_volume()
+    snapshot = cloud.create_snapshot(source)
+    data = write_random_data(cloud, source)
+    with contextlib.ExitStack() as after_hold:
+        with cloud.hold_command("before", "disk limit") as wait_until_held:
+            clone = cloud.cinder.volumes.create(1, source_volid=source.id)
+            wait_until_held()
+            source.revert_to_snapshot(snapshot)
+            wait_for_status(source)
+            if is_flattened:
+                cloud.cluster.run("disk", "flatten", f"volume-{clone.id}")
+            # This fails the held command, and so the first attempt.
+            cloud.cluster.run("disk", "rename", f"volume-{clone.id}", "renamed")
+            after_hold.enter_context(cloud.hold_command("after", "disk limit"))
+        time.sleep(1)  # The held command no longer marks itself as held.
+        (cloud.directory / "held").unlink(missing_ok=True)
+        wait_until_held()
+        cloud.cluster.run("disk", "rename", "renamed", f"volume-{clone.id}")
+    verify_volume(cloud, wait_for_status(clone), data)
+    assert "unknown disk" in cloud.read_log()
+
+
 def test_extension_waits_for_an_accepted_snapshot(cloud):
     start_cloud(cloud)
     volume = cloud.create_volume()

@@ -74,6 +74,15 @@ def wait_for_pending_copies(volume: Any, disks: Disks) -> None:
         time.sleep(0.5)
 
 
+def holds_source_content(volume: Any, disk: Any) -> bool:
+    """Returns whether `disk` has the content that the source of the clone `volume` had.
+
+    wait_for_pending_copies lets that source change once `disk` exists, so no later attempt may
+    replace it. A flatten removes the parent, but begins a generation.
+    """
+    return bool(volume.source_volid and (disk["parent"] or disk["generation"]))
+
+
 def load_new_volume_settings(volume: Any) -> DiskSettings:
     if volume.encryption_key_id:
         raise exception.InvalidVolumeType(reason="petal does not support encrypted volumes")
@@ -221,7 +230,8 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         settings = load_new_volume_settings(volume)
         with get_disk_lock(volume.id), get_disk_lock(src_vref.id):
             # An earlier attempt that missed the image cache can have left an empty disk.
-            if (self._disks.find_disk(volume.name)
+            disk = self._disks.find_disk(volume.name)
+            if (disk and not holds_source_content(volume, disk)
                     and fetch_current_volume(volume).status in ("creating", "downloading")):
                 self._disks.delete_disk(volume.name)
             self._disks.clone_disk(src_vref.name, volume.name, settings.list_copy_options())
@@ -247,7 +257,8 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
         with get_disk_lock(volume.id), translate_in_use(busy_error):
             # Without a host, this is the cleanup of a failed creation. Cinder has already sent the
             # next attempt, whose back end may use the same cluster.
-            if not volume.host and (not self._disks.find_disk(volume.name)
+            if not volume.host and (not (disk := self._disks.find_disk(volume.name))
+                                    or holds_source_content(volume, disk)
                                     or fetch_current_volume(volume).host):
                 return
             # A cascading deletion continues after a busy snapshot.
