@@ -19,6 +19,7 @@ grandparent for longer would let it read a snapshot that `disk recover` may sinc
 
 **Cost.** It needs feature level 4. The first reads wait up to 4 s.
 
-**What remains,** from reading the code. If the flattened disk's own owner misses the answer to its unlink, and the metadata servers fail, its trims still ask the former parent, and wait for a leader.
+**What remains.** If the flattened disk's own owner misses the answer to its unlink, and the metadata servers fail, its trims still ask the former parent, and wait for a leader.
+The expected failure is `KnownBugTrimOfAnOwnerThatMissedItsUnlinkWaitsForALeader`.
 
 **Tests.** `GrandchildThatMissedAnUnlinkReadsWithoutALeader` and `ReadThatALinkedParentDelaysReturnsItsData` in `FaultBugTest`.

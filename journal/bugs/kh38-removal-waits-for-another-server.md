@@ -11,4 +11,5 @@ after three servers have failed, still postpones the copying, as the operator or
 
 **Cost.** Such a server is re-mirrored although it might have returned in time.
 
-**Test.** `ThreeCopyTest.RemovalReplacesTheCopiesOfAnotherDeadServer`.
+**Test.** `ThreeCopyTest.RemovalReplacesTheCopiesOfAnotherDeadServer`. The remaining wait is the expected failure `KnownBugRemovalWaitsForAServerInMaintenance`.
+Ending it would take either a re-mirroring that the maintenance forbids, or a removal that succeeds while segments lack a copy.

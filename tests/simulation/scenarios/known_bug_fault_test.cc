@@ -56,6 +56,27 @@ TEST_F(FaultBugTest, GrandchildThatMissedAnUnlinkReadsWithoutALeader) {
   ASSERT_OK(ReadDisk(1, "grandchild"));
 }
 
+TEST_F(FaultBugTest, KnownBugTrimOfAnOwnerThatMissedItsUnlinkWaitsForALeader) {
+  ASSERT_OK(CreateClone("disk", "child"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'child' gateway: 'gateway-1'"));
+  for (const MetadataNode& node : cluster_.GetMetadataNodes())
+    network_.SetLinkLatency(node.GetName(), "gateway-1", 100ms);
+  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'child'"));
+  const auto has_parent = [&] {
+    return !cluster_.CallAdmin("show_disk", "name: 'child'").value().disks(0).parent().empty();
+  };
+  for (int count = 0; count < 1000 && has_parent(); ++count) simulation_.RunFor(10ms);
+  ASSERT_FALSE(has_parent());
+  // The servers learn of the unlink, while the owner's update is still in transit.
+  simulation_.RunFor(60ms);
+  network_.ResetConnections("gateway-1");
+  KillMetadataServers();
+  ASSERT_OK(ReadDisk(1, "child"));
+  const Status status =
+      cluster_.RunRequest(GetGateway(1), "child", {RequestKind::kWriteZeroes, 0, kStripeSize});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
+
 TEST_F(FaultBugTest, ReadThatALinkedParentDelaysReturnsItsData) {
   ASSERT_OK(CreateClone("disk", "child"));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'child' gateway: 'gateway-1'"));

@@ -146,6 +146,18 @@ TEST_F(ThreeCopyTest, RemovalReplacesTheCopiesOfAnotherDeadServer) {
   ASSERT_OK(cluster_.CallAdmin("remove_server", arguments, 1min));
 }
 
+TEST_F(ThreeCopyTest, KnownBugRemovalWaitsForAServerInMaintenance) {
+  ASSERT_OK(cluster_.CallAdmin("set_maintenance",
+                               "name: '" + homes_[1]->GetName() + "' duration_ms: 3600000"));
+  ASSERT_OK(TakeOffline(*homes_[1]));
+  ASSERT_OK(TakeOffline(*homes_[0]));
+  const std::string arguments = "name: '" + homes_[0]->GetName() + "'";
+  const Status status = GetStatus(cluster_.CallAdmin("remove_server", arguments, 1min));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DEADLINE_EXCEEDED");
+  homes_[1]->Start();
+  ASSERT_OK(RemoveServer(*homes_[0]));
+}
+
 TEST_F(ThreeCopyTest, RemovalDoesNotReplaceAServerThatIsBrieflyDown) {
   ASSERT_OK(TakeOffline(*homes_[0]));
   ASSERT_OK(TakeOffline(*homes_[1]));
