@@ -12,10 +12,11 @@ When the bounds contradict each other by 100 ms, it voids its leases, and repeat
 **Rejected.** Refusing a read that follows a pause of one lease period at the server. A slow gateway makes no pause, and a suspension of 0.3 s suffices if the other member's grant is older.
 
 **Clones.** The gateway reads a clone's block directly from the parent if it knows that the clone lacks it, and that decision precedes any report. It now repeats the read if the
-clone's lease was voided before the parent's reply. Such a read also shares no parent request that is already in flight, since that reply may precede the suspension. The reads that wait share the next request.
+clone's lease was voided before the parent's reply. Such a read also shares no parent request that is already in flight, since that reply may precede the suspension. It asks the clone's replica
+first instead, and can then share it. Waiting for the next request had made `BootStormTest` four times as slow, and failed its latency bound.
 
 **What remains.** A lag is missed if the server's clock shares it, or if it precedes the first report of that server. A handover [keeps the reports](witness-9a-handover-discards-clock-bounds.md).
 
-**Cost.** Up to 10 small messages a second on a connection with reads. Direct reads of one parent block by several clones wait for up to one more round trip, and send two requests instead of one.
+**Cost.** Up to 10 small messages a second on a connection with reads. Direct reads of one parent block by several clones take one more round trip, to the clone's replica.
 
 **Tests.** `ClockLagTest` and `CloneClockLagTest`.

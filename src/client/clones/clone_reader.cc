@@ -134,6 +134,15 @@ CloneReader* CloneReader::FindParent() const {
   return is_valid ? entry->second : nullptr;
 }
 
+bool CloneReader::HasParentRequest(uint32_t segment, uint64_t first_block) const {
+  const CloneReader* parent = FindParent();
+  if (parent == nullptr) return false;
+  const auto entry = parent->shared_reads_.lower_bound(
+      {segment, {first_block, first_block}, 0, 0, IoOperation::kRead});
+  return entry != parent->shared_reads_.end() && std::get<0>(entry->first) == segment &&
+         std::get<1>(entry->first).begin == first_block;
+}
+
 bool CloneReader::HasRecoveredAncestor() const {
   const auto is_recovered = [](const Segment& segment) {
     return segment.GetView().config.reset_generation != 0;
@@ -243,8 +252,11 @@ void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks
   const SegmentRead& read = assembly->read;
   Segment& segment = segments_[assembly->segment];
   if (read.operation == IoOperation::kRead && segment.IsKnownAbsent(read.layer, blocks)) {
-    MarkCovered("client.direct_parent_read");
-    return ReadParentPart(assembly, blocks, /*is_direct=*/true);
+    if (!HasParentRequest(assembly->segment, blocks.begin)) {
+      MarkCovered("client.direct_parent_read");
+      return ReadParentPart(assembly, blocks, /*is_direct=*/true);
+    }
+    MarkCovered("client.direct_read_beside_parent_request");
   }
   ++assembly->pending_part_count;
   assembly->own_mask |= assembly->GetMask(blocks);

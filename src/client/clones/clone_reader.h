@@ -72,6 +72,9 @@ class CloneReader {
 
   // Returns null without a parent, or if that is lost.
   CloneReader* FindParent() const;
+  // Returns whether the parent has a shareable request in flight that begins at `first_block`. A
+  // direct read may not share it, but one that has asked this disk's replicas may.
+  bool HasParentRequest(uint32_t segment, uint64_t first_block) const;
   // Ends `assembly` without the parent, which a flatten has unlinked.
   void RestartRead(const AssemblyPointer& assembly);
   // For each read that the parent has delayed, asks this disk's servers whether it is unlinked. The

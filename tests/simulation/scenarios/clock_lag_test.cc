@@ -124,7 +124,7 @@ TEST_F(CloneClockLagTest, ReadSharesNoParentRequestFromBeforeTheSuspension) {
   simulation_.RunFor(15ms);
   ASSERT_NO_FATAL_FAILURE(OverwriteCloneDuringSuspension());
   EXPECT_FALSE(WaitForRead(StartRead()));
-  EXPECT_TRUE(HasReached("client.shared_parent_read"));
+  EXPECT_TRUE(HasReached("client.direct_read_beside_parent_request"));
 }
 
 }  // namespace
