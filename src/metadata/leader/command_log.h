@@ -136,6 +136,8 @@ struct LeaderContext {
   std::optional<std::set<ServerId>> held_servers;
   // Whether the state provably has the latest configs of a disk. Set by StateProof.
   std::function<bool(DiskId)> is_disk_proven = [](DiskId) { return true; };
+  // BackupWriter::RequestBackup. Set by Leader.
+  std::function<Future<bool>()> request_backup;
   // Of this leader's host. Null until the leader has started.
   const ChangeWitness* change_witness = nullptr;
   // Set during RunInParallel.

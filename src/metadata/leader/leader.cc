@@ -60,6 +60,7 @@ Leader::Leader(Node& node, ThreadPool& workers, GlobalState& state, paxos::Repli
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_,
              problem_finder_) {
   observer_ = this;
+  context_.request_backup = [this] { return backup_writer_.RequestBackup(); };
   for (const auto& [id, disk] : state.disks) {
     if (disk.record.release_requested() || HasFlattenOwner(disk.record))
       release_times_[id] = context_.GetTime();

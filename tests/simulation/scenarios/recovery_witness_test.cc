@@ -139,6 +139,37 @@ TEST_F(RecoveryWitnessTest, WatermarkOfTheStateRevealsImagesOfBothMembers) {
   ASSERT_OK(ReadDisk());
 }
 
+// The parameter is whether the disk is detached after the write that the images lack.
+class RefutedImageTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Detachments, RefutedImageTest, testing::Bool());
+
+TEST_P(RefutedImageTest, BackupKeepsTheWatermarkThatHasRevealedThem) {
+  const std::string attachment = "name: 'disk' gateway: 'gateway-0'";
+  // The backup of the disk's creation is written.
+  simulation_.RunFor(21s);
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  if (GetParam()) {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", attachment));
+    simulation_.RunFor(100ms);
+  }
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->RestoreImage(node == left_ ? left_image : right_image);
+    node->Start();
+  }
+  simulation_.RunFor(2s);
+  ASSERT_FALSE(HasReached("metadata.store_rolled_back"));
+  GetGateway(0).PowerOff();
+  DestroyMetadata();
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", attachment));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
 // The parameter is whether the owner's process exits before the recovery.
 class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
 

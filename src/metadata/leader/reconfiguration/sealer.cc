@@ -121,6 +121,29 @@ void Sealer::RecordWatermark(const SealAttempt& attempt) {
   if (attempt.facts.segment.IsWatermarkRaisedBy(watermark)) {
     context_.log.AddWatermark(attempt.id, watermark);
   }
+  const SegmentRecord& segment = attempt.facts.segment;
+  watermark = std::max(watermark, segment.GetWatermark());
+  // The replicas need not have entered a generation that has no write.
+  if (watermark.sequence == 0) watermark = segment.config.base;
+  const auto is_behind = [&](const ReplicaReport& report) {
+    return report.progress.last < watermark;
+  };
+  const auto is_current = [&](const ReplicaReport& report) {
+    return segment.config.FindReplica(report.store)->IsCurrent();
+  };
+  const std::vector<ReplicaReport>& reports = attempt.evidence.reports;
+  if (std::ranges::all_of(reports, is_behind) &&
+      std::ranges::any_of(reports, is_current) &&
+      backed_up_watermarks_.emplace(attempt.id, watermark).second) {
+    tasks_.Spawn(BackUpWatermark(attempt.id, watermark));
+  }
+}
+
+Task<> Sealer::BackUpWatermark(SegmentId id, Version watermark) {
+  // Waits for the command of AddWatermark.
+  co_await context_.log.CommitSegmentChanges({});
+  const bool is_saved = co_await context_.request_backup();
+  if (!is_saved) backed_up_watermarks_.erase({id, watermark});
 }
 
 Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {

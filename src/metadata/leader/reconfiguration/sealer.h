@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "metadata/leader/reconfiguration/catch_up_stage.h"
 #include "metadata/leader/reconfiguration/seal_stage.h"
@@ -60,6 +62,9 @@ class Sealer {
   Task<> PollExpelledStores();
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
   void RecordWatermark(const SealAttempt& attempt);
+  // Backs up the state, since only its `watermark` shows a metadata recovery that the replicas of
+  // segment `id` are old images.
+  Task<> BackUpWatermark(SegmentId id, Version watermark);
   // Returns false if the change has become obsolete in the meantime.
   Task<bool> WaitForLease(SealAttempt& attempt, Time lease_end);
 
@@ -71,6 +76,8 @@ class Sealer {
   SealStage seal_stage_{parts_, caller_, rules_};
   CatchUpStage catch_up_stage_;
   std::map<SegmentId, TailMembers> tail_members_;
+  // The arguments of BackUpWatermark, unless it has failed.
+  std::set<std::pair<SegmentId, Version>> backed_up_watermarks_;
   TaskScope tasks_;
 };
 
