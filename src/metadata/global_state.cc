@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "metadata/surveyed_history.h"
 
 namespace petal {
 namespace {
@@ -401,6 +402,13 @@ bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {
   if (stamp.epoch() > epoch) return false;
   const auto next = std::ranges::upper_bound(terms, stamp.epoch(), {}, &pb::EpochStamp::epoch);
   return next == terms.begin() || std::prev(next)->term_id() == stamp.term_id();
+}
+
+bool GlobalState::IsRecoveryRefutedBy(const pb::HistoryPosition& position) const {
+  return installation_id != 0 && position.installation_id() == installation_id &&
+         std::ranges::any_of(surveyed_histories, [&](const pb::SurveyedHistory& history) {
+           return RefutesRecovery(history, position);
+         });
 }
 
 void GlobalState::BeginEpoch(uint64_t term_id) {

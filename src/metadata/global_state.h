@@ -166,6 +166,8 @@ struct GlobalState {
   Epoch unproven_epoch = 0;
   // See IsWitnessStore.
   StoreId last_witness_store_id = 0;
+  // Of the latest metadata recoveries since one that has accepted data loss.
+  std::vector<pb::SurveyedHistory> surveyed_histories;
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;
@@ -214,6 +216,8 @@ struct GlobalState {
   bool HasSeenKey(uint64_t idempotency_key) const;
   // Returns false if `stamp` is provably not a point of this state's history.
   bool IsOnHistory(const pb::EpochStamp& stamp) const;
+  // Returns whether the `position` of a ChangeWitness would have stopped one of those recoveries.
+  bool IsRecoveryRefutedBy(const pb::HistoryPosition& position) const;
 
   void EditPlacement(PlacementEdit edit);
   // For an edit that may change the homes of `edited_disks`.

@@ -92,8 +92,12 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     const pb::CommandResult result = petal::ApplyCommand(state_, command);
     if (leader_ && !state_.terms.empty() && state_.terms.back().epoch() == state_.epoch)
       leader_->SendTermToServers();
+    // A recovery keeps a snapshot whose commit the stores have missed.
+    const bool commits_snapshot =
+        command.owner().request().action() == pb::OwnerRequest::COMMIT_SNAPSHOT;
     // `log_` is null while the stored commands are replayed.
-    if (log_ && log_->IsProven()) options_.change_witness->RecordCommand(state_);
+    if (log_ && log_->IsProven() && !commits_snapshot)
+      options_.change_witness->RecordCommand(state_);
     if (command.admin().request().has_revoke_credentials()) {
       node_.revocations.Add(state_.revoked_serials);
     }

@@ -214,6 +214,8 @@ std::string SaveState(const GlobalState& state, ThreadPool& workers) {
     *snapshot.add_absent_replicas() = entry;
   }
   snapshot.set_max_read_lease_ns(state.max_read_lease.count());
+  snapshot.mutable_surveyed_histories()->Add(state.surveyed_histories.begin(),
+                                             state.surveyed_histories.end());
   snapshot.set_unproven_epoch(state.unproven_epoch);
   snapshot.set_last_witness_store_id(state.last_witness_store_id);
   const std::vector<DiskRange> ranges = DivideDisks(state);
@@ -285,6 +287,8 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes, ThreadPool& workers) 
     state.absent_replicas.PutEntry(entry);
   }
   state.max_read_lease = Duration(snapshot.max_read_lease_ns());
+  state.surveyed_histories.assign(snapshot.surveyed_histories().begin(),
+                                  snapshot.surveyed_histories().end());
   state.unproven_epoch = snapshot.unproven_epoch();
   state.last_witness_store_id = snapshot.last_witness_store_id();
   return state;

@@ -14,4 +14,9 @@ Status CheckNoHistoryIsLost(const GlobalState& state, const SurveyedStores& stor
                             const pb::HistoryPosition& host_position,
                             const std::map<std::string, pb::HistoryPosition>& gateway_positions);
 
+// Lets the hosts of the other members repeat that check when they join the recovered `state`. Call
+// it after the check has passed, and before `state` is rebuilt.
+void RecordSurveyedHistory(GlobalState& state, const SurveyedStores& stores,
+                           const pb::HistoryPosition& host_position, Epoch fence_epoch);
+
 }  // namespace petal

@@ -265,6 +265,9 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
     PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
     PETAL_CO_RETURN_IF_ERROR(
         CheckNoHistoryIsLost(state, stores, host_position, survey.GetGatewayPositions()));
+    RecordSurveyedHistory(state, stores, host_position, fence_epoch);
+  } else {
+    state.surveyed_histories.clear();
   }
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);

@@ -166,14 +166,36 @@ TEST_F(ColdBackupTest, RecoveryAdmitsTheGatewaysOfALostRecovery) {
   ASSERT_OK(RunRequest(kWriteFirstBlock));
 }
 
-TEST_F(ColdBackupTest, KnownBugRecoveryIgnoresTheHostOfAStoppedMember) {
-  auto& members = cluster_.GetMetadataNodes();
-  RebootAllMachinesExcept(members[2]);
-  for (MetadataNode& node : members) node.Wipe();
-  for (StorageNode* node : {left_, right_}) node->Start();
-  for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Start();
-  const bool is_recovered = RunMetadataRecovery(cluster_, members[0], {}).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovered), "is_recovered");
+// The recovery runs on a rebooted machine, while the only host that refutes it has no process.
+class StoppedHostTest : public ColdBackupTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ColdBackupTest::SetUp());
+    auto& members = cluster_.GetMetadataNodes();
+    RebootAllMachinesExcept(members[2]);
+    for (MetadataNode& node : members) node.Wipe();
+    for (StorageNode* node : {left_, right_}) node->Start();
+    for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Start();
+    ASSERT_OK(RunMetadataRecovery(cluster_, members[0], {}));
+  }
+};
+
+TEST_F(StoppedHostTest, HostRefutesTheRecoveryOnceItsMemberStarts) {
+  ExpectRollbackToBeReported();
+  ExpectRecoveryToBeRefused();
+}
+
+TEST_F(StoppedHostTest, HostRefutesARepeatedRecovery) {
+  ASSERT_OK(RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0], {}));
+  ExpectRollbackToBeReported();
+}
+
+// After a power loss in which that machine has failed for good, the same state must serve.
+TEST_F(StoppedHostTest, KnownBugRecoveredStateServesUntilTheMemberStarts) {
+  cluster_.GetMetadataNodes()[0].Start();
+  simulation_.RunFor(10s);
+  const bool is_attached = cluster_.CallAdmin("attach_disk", kAttachment).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_attached), "is_attached");
 }
 
 // The images are of the same term as the changes that they lack.

@@ -101,9 +101,6 @@ TEST_F(RecoveryEvidenceTest, SnapshotThatTheStoresSawAsUnfinishedIsKept) {
   DestroyMetadata();
   RestartServersAndGateways();
   network_.Heal();
-  // To the member's host, devices that have missed a change look like old images.
-  EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("may be old images"));
-  GetMetadata(0).PowerOff();
   ASSERT_OK(RecoverAndStart());
   ASSERT_OK(ReadDisk());
   EXPECT_TRUE(left_->GetStores().front()->GetLayers({.disk = 1}).IsLive(1));

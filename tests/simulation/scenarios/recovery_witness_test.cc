@@ -444,25 +444,56 @@ TEST_F(RecoveryWitnessTest, TermWithoutAChangeToADiskIsNoSignOfOldImages) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(RecoveryWitnessTest, KnownBugStorageServersThatStoppedFirstCountAsOldImages) {
-  const auto get_witnessed_epoch = [&] {
-    return cluster_.FindLeader()->GetStorage().GetChangeWitness()->GetPosition().stamp().epoch();
-  };
-  // The leader bypasses left_, and right_ stops before it learns of that.
-  const Epoch old_epoch = get_witnessed_epoch();
-  left_->Kill();
-  for (const MetadataNode& node : cluster_.GetMetadataNodes())
-    network_.SetLinkLatency(node.GetName(), right_->GetName(), 5ms);
-  ASSERT_TRUE(simulation_.RunUntil([&] { return get_witnessed_epoch() > old_epoch; }, 10s));
-  right_->Kill();
-  simulation_.RunFor(3s);
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
-    node.Kill();
-    node.Wipe();
+// The leader bypasses left_, and right_ stops before it has stored that.
+class MissedChangeTest : public RecoveryWitnessTest {
+ protected:
+  void StopBeforeTheChange() {
+    const Epoch old_epoch = GetWitnessedEpoch();
+    left_->Kill();
+    for (const MetadataNode& node : cluster_.GetMetadataNodes())
+      network_.SetLinkLatency(node.GetName(), right_->GetName(), 5ms);
+    ASSERT_TRUE(simulation_.RunUntil([&] { return GetWitnessedEpoch() > old_epoch; }, 10s));
+    right_->Kill();
+    simulation_.RunFor(3s);
   }
-  for (StorageNode* node : {left_, right_}) node->Start();
-  const Status status = RecoverAndStart();
+
+  Status RecoverWithoutMetadataReboot() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      node.Kill();
+      node.Wipe();
+    }
+    for (StorageNode* node : {left_, right_}) node->Start();
+    return RecoverAndStart();
+  }
+
+  Epoch GetWitnessedEpoch() {
+    return cluster_.FindLeader()->GetStorage().GetChangeWitness()->GetPosition().stamp().epoch();
+  }
+};
+
+TEST_F(MissedChangeTest, StorageServersThatStoppedFirstAreNoOldImages) {
+  ASSERT_NO_FATAL_FAILURE(StopBeforeTheChange());
+  ASSERT_OK(RecoverWithoutMetadataReboot());
+  ASSERT_OK(ReadDisk());
+}
+
+// The devices and the hosts have the same data as in the next test.
+TEST_F(MissedChangeTest, KnownBugRebootedServersThatStoppedFirstCountAsOldImages) {
+  ASSERT_NO_FATAL_FAILURE(StopBeforeTheChange());
+  right_->PowerOff();
+  const Status status = RecoverWithoutMetadataReboot();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "the host of a metadata server");
+}
+
+TEST_F(MissedChangeTest, ImageFromBeforeABypassStopsTheRecovery) {
+  const StorageNode::Image image = right_->SaveImage();
+  left_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->PowerOff();
+  right_->RestoreImage(image);
+  GetGateway(0).PowerOff();
+  GetGateway(0).Start();
+  EXPECT_THAT(GetMessage(RecoverWithoutMetadataReboot()), HasSubstr("may be old images"));
 }
 
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {

@@ -41,6 +41,8 @@ constexpr RecoveredFields kRecoveredFields[] = {
     {"Snapshot", "idempotency_keys request_records", Source::kDevices,
      "The union. A device writes a request's record before the record of any later change."},
     {"Snapshot", "terms", Source::kReset, "The devices may know terms that the state lacks."},
+    {"Snapshot", "surveyed_histories", Source::kDevices,
+     "Each recovery adds what it has found, or clears them if it accepts data loss."},
     {"Snapshot", "view_key", Source::kReset, "A gateway that was revoked since may know it."},
     {"Snapshot", "removal_epochs", Source::kReset,
      "Rebuilding a disk removes its segments at the new epoch."},

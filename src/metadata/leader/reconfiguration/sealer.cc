@@ -132,8 +132,7 @@ void Sealer::RecordWatermark(const SealAttempt& attempt) {
     return segment.config.FindReplica(report.store)->IsCurrent();
   };
   const std::vector<ReplicaReport>& reports = attempt.evidence.reports;
-  if (std::ranges::all_of(reports, is_behind) &&
-      std::ranges::any_of(reports, is_current) &&
+  if (std::ranges::all_of(reports, is_behind) && std::ranges::any_of(reports, is_current) &&
       backed_up_watermarks_.emplace(attempt.id, watermark).second) {
     tasks_.Spawn(BackUpWatermark(attempt.id, watermark));
   }
