@@ -50,8 +50,6 @@ def test_old_image_without_a_witness_waits(new_cluster: LocalCluster, tmp_path: 
         cluster.stop_node(node)
     shutil.copytree(data_directory, tmp_path / "image")
     cluster.manage("start-node", "metadata-0")
-    wait_for_status(cluster, "server trust")
-    cluster.run("server", "trust", "metadata-0")
     cluster.run("disk", "create", "later", "--size", "1M", "--ring-of", "disk")
     write_pattern(uri, seed=2)
     power_off(cluster, "metadata-0", "metadata-1", "storage-1", "gateway-0")
