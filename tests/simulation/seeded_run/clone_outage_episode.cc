@@ -120,15 +120,22 @@ Status CloneOutage::FlattenAmongFailures() {
   for (StorageNode* node : absent_nodes) run_.faults.Crash(*node);
   if (abandons_write) {
     network.Heal();
+    // The spare copies after the takeover, and no replica merges once that copy is complete.
+    SetRepairLatency(run_, 100ms);
     gateway_.Start();
     CreateSnapshot("sparse-clone", 10s).IgnoreError();
-    run_.cluster.RunRequest(gateway_, "sparse-clone", {RequestKind::kWrite, 0, 2 * kHotSize}, 1s)
-        .IgnoreError();
+    // Without the read, the History would accept the abandoned write in that snapshot.
+    for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite})
+      run_.cluster.RunRequest(gateway_, "sparse-clone", {kind, 0, 2 * kHotSize}, 1s).IgnoreError();
   } else {
     RunRandomSteps(/*flatten_probability=*/0.8);
   }
   run_.faults.Crash(survivor);
   for (StorageNode* node : absent_nodes) node->Start();
+  if (abandons_write) {
+    SetRepairLatency(run_, run_.config.network.min_latency);
+    run_.cluster.RunRequest(gateway_, "sparse-clone", {RequestKind::kRead}, 5s).IgnoreError();
+  }
   run_.cluster.WaitForMark("repair.merge", 5s).IgnoreError();
   RunRandomSteps(/*flatten_probability=*/1);
   PETAL_RETURN_IF_ERROR(run_.Stabilize());

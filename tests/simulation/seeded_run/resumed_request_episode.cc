@@ -81,8 +81,10 @@ Status ResumedRequest::CrashAfterNextWrite(StorageNode& crashed_node) {
   run_.simulation.RunFor(run_.random.DrawDuration(0ms, 3ms));
   SimulatedNetwork& network = run_.simulation.GetNetwork();
   network.ResetConnections(gateway_.GetName());
+  gateway_.SetProvesExits(run_.random.DrawChance(0.8));
   gateway_.Kill();
-  run_.faults.Crash(crashed_node);
+  // After a kill, the server is usually bypassed before the takeover.
+  run_.random.DrawChance(0.8) ? crashed_node.PowerOff() : crashed_node.Kill();
   network.SetLinkLatency(gateway_.GetName(), delayed_node_->GetName(),
                          run_.config.network.min_latency);
   gateway_.Start();

@@ -102,8 +102,13 @@ Status RunRareRace(Run& run) {
   std::vector<Episode> episodes = {{"stalled parent", RunStalledParent},
                                    {"resumed request", RunResumedRequest},
                                    {"handovers", RunHandovers}};
-  if (run.config.three_copy_probability > 0)
-    episodes.push_back({"return during re-mirroring", RunReturnDuringRemirroring});
+  if (run.config.three_copy_probability > 0) {
+    // Only with four servers can a return leave a ring with two, and only before the expulsion.
+    const bool has_small_ring = run.faults.ListStorageNodes().size() == 4 &&
+                                run.config.cluster.cluster.timing.expulsion_timeout >= 10min;
+    episodes.insert(episodes.end(), has_small_ring ? 12 : 1,
+                    {"return during re-mirroring", RunReturnDuringRemirroring});
+  }
   const Episode& episode = run.random.DrawElement(episodes);
   RecordEpisode(episode);
   run.io_workload.Stop();
