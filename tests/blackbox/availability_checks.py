@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from cell_data import CELLS_PER_BLOCK
 from reachability import Interval, Topology, get_write_set
 from record import (CLOSED_BY_CLIENT, DISCONNECTED, FAULT_KINDS, MODIFYING_KINDS, NO_SPACE,
                     UNANSWERED, Event, Record, Request, Violation)
@@ -97,6 +98,38 @@ def list_segment_exemptions(record: Record, topology: Topology, gateway: str,
     return by_segment
 
 
+@functools.cache
+def group_requests_by_block(record: Record, disk: str) -> dict[int, list[Request]]:
+    by_block = defaultdict(list)
+    for request in record.list_requests(disk):
+        for block in request.blocks:
+            by_block[block].append(request)
+    return by_block
+
+
+def may_wait_for_parent(record: Record, request: Request) -> bool:
+    """C7: a write of whole blocks and a read of the clone's own blocks need no ancestor."""
+    client = record.clients[request.client_id]
+    is_whole_write = (request.kind == "write"
+                      and request.cell_count == len(request.blocks) * CELLS_PER_BLOCK)
+    if client.kind != "load" or client.is_guest or not (is_whole_write or request.kind == "read"):
+        return True
+    for block in request.blocks:
+        others = [other for other in group_requests_by_block(record, client.disk)[block]
+                  if other is not request and other.start < request.end]
+        # It may be ordered behind a request that needs an ancestor, unless both are reads.
+        if any(other.start <= request.start < other.end for other in others
+               if is_whole_write or other.kind in MODIFYING_KINDS):
+            return True
+        trim_time = max((other.end for other in others if other.kind in ("trim", "zero")),
+                        default=-math.inf)
+        if not is_whole_write and not any(
+                other.kind == "write" and not other.error
+                and trim_time < other.start and other.end < request.start for other in others):
+            return True
+    return False
+
+
 def measure_export_stalls(record: Record, topology: Topology,
                           requests: list[Request]) -> Iterator[Stall]:
     """Measures `requests`, which have one gateway and one disk or its snapshots."""
@@ -105,12 +138,15 @@ def measure_export_stalls(record: Record, topology: Topology,
     by_gateway = list_gateway_exemptions(record, topology, gateway)
     by_client = {client_id: list_client_exemptions(record, topology, record.clients[client_id])
                  for client_id in {request.client_id for request in requests}}
-    by_segment = list_segment_exemptions(record, topology, gateway, client.disk)
+    with_ancestors = list_segment_exemptions(record, topology, gateway, client.disk)
+    without_ancestors = topology.list_unavailable_intervals(record, gateway, client.disk)
     # Linux holds the block device's invalidate_lock until a trim or write-zeroes completes.
     serialized = [request for request in requests if request.kind in ("trim", "zero")
                   and record.clients[request.client_id].is_guest]
     for request in requests:
         exempt = by_gateway + by_client[request.client_id]
+        by_segment = (with_ancestors if not record.find_parent(client.disk)
+                      or may_wait_for_parent(record, request) else without_ancestors)
         awaited = [other for other in serialized if other.start < request.start + REORDERING_SECONDS
                    and request.start < other.end] if request in serialized else [request]
         exempt += [(max(start, each.start), min(end, each.end)) for each in awaited if maps

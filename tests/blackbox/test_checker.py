@@ -229,6 +229,25 @@ def test_clone_trim_is_refused_only_when_full_and_changes_nothing(full_start, re
     assert find_failed_checks(requests, events) == expected
 
 
+@pytest.mark.parametrize("stalled_request, earlier_requests, is_exempt", [
+    (make_write(9, 41, 60, client_id=CLONE_OWNER), [], False),
+    (make_write(9, 41, 60, range(2), client_id=CLONE_OWNER), [], True),
+    (make_write(ZERO, 41, 60, client_id=CLONE_OWNER), [], True),
+    (make_write(9, 41, 60, client_id=CLONE_OWNER), [make_read(7, 40.5, 60, CLONE_OWNER)], True),
+    (make_read(7, 41, 60, CLONE_OWNER), [], True),
+    (make_read(9, 41, 60, CLONE_OWNER), [make_write(9, 35, 36, client_id=CLONE_OWNER)], False),
+    (make_read(ZERO, 41, 60, CLONE_OWNER),
+     [make_write(9, 35, 36, client_id=CLONE_OWNER),
+      make_write(ZERO, 37, 38, client_id=CLONE_OWNER)], True)])
+def test_clone_waits_only_for_blocks_of_its_parent(stalled_request, earlier_requests, is_exempt):
+    clone_map = Event("map", 33, 99, "clone", generation=1,
+                      segments=[[["storage-2", "current"], ["storage-3", "current"]]] * 3)
+    events = [*CLONE_EVENTS, clone_map, Event("outage", 40, 60, nodes=STORAGE_SERVERS[:2])]
+    requests = [make_write(7, 1, 2), make_snapshot_read(7, ZERO), *earlier_requests,
+                stalled_request]
+    assert find_failed_checks(requests, events) == (set() if is_exempt else {"availability"})
+
+
 @pytest.mark.parametrize("stopped_nodes, outage_end, is_exempt", [
     ([], 20, False), (["storage-0"], 20, False), (["storage-0", "metadata-0"], 20, False),
     (METADATA_SERVERS, 20, False), (["gateway-1"], 20, False), (["gateway-0"], 20, True),
