@@ -119,6 +119,7 @@ each defect. An *independent* test or review is one by a language model that did
 
 - [What the simulator checks, and when](simulator-checks.md)
 - [Which test catches each planted bug](planted-bugs.md)
+- [Which ordinary seeds catch a reverted fix](reverted-fixes.md)
 - [A Spin model of the replication protocol](spin-model.md)
 - [Why 130,000 seeds missed two wrong merges](repair-model.md)
 - [Black-box checker](blackbox-checker.md)
