@@ -137,7 +137,7 @@ struct LeaderContext {
   // Whether the state provably has the latest configs of a disk. Set by StateProof.
   std::function<bool(DiskId)> is_disk_proven = [](DiskId) { return true; };
   // BackupWriter::RequestBackup. Set by Leader.
-  std::function<Future<bool>()> request_backup;
+  std::function<Future<std::set<ServerId>>()> request_backup;
   // Of this leader's host. Null until the leader has started.
   const ChangeWitness* change_witness = nullptr;
   // Set during RunInParallel.

@@ -141,8 +141,8 @@ void Sealer::RecordWatermark(const SealAttempt& attempt) {
 Task<> Sealer::BackUpWatermark(SegmentId id, Version watermark) {
   // Waits for the command of AddWatermark.
   co_await context_.log.CommitSegmentChanges({});
-  const bool is_saved = co_await context_.request_backup();
-  if (!is_saved) backed_up_watermarks_.erase({id, watermark});
+  const std::set<ServerId> servers = co_await context_.request_backup();
+  if (servers.empty()) backed_up_watermarks_.erase({id, watermark});
 }
 
 Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(SealAttempt& attempt) {
