@@ -12,6 +12,6 @@ For the same reason, a write with an unknown outcome after a takeover now gives 
 **Open.** Over TCP, the gateway cannot tell such a proxy from a VM, which needs the close. After a gateway restart, there is no old connection to compare with. In both cases the repetition has the same bytes as
 a write that a live client awaits, so no rule of the gateway can refuse only the first. The expected failure is `test_write_that_qemu_nbd_repeats_follows_no_later_write[tcp]`.
 
-**Cost.** Until such a proxy reconnects, its writes fail for the bytes that another client has requested, and for all bytes once another gateway has owned the disk. `nbd_multi_conn` turns that off, with the protection.
+**Cost.** [Until such a proxy is restarted](gateway3-2-reader-fails-qemu-nbd-writes.md), its writes fail for the bytes that another client has requested, and for all bytes once another gateway has owned the disk. `nbd_multi_conn` turns that off, with the protection.
 
 **Test.** `test_write_that_qemu_nbd_repeats_follows_no_later_write[unix]` and `test_qemu_nbd_gets_an_error_after_a_write_through_another_gateway`.
