@@ -17,6 +17,8 @@ from test_libvirt import run_lifecycle
 from verified_load import VerifiedLoad
 
 BUILD_DIRECTORY = PETAL_BINARY.parent
+UNITS_THAT_STOP_EARLIER = {"petal-gateway": {"libvirtd.service", "virtqemud.service"},
+                           "petal-metadata": {"petal-storage.service"}, "petal-storage": set()}
 pytestmark = pytest.mark.skipif(b"__asan_init" in PETAL_BINARY.read_bytes(),
                                 reason="only the optimized build is packaged")
 
@@ -77,6 +79,8 @@ def verify_units(prefix, expected_prefix):
     for unit in units:
         text = unit.read_text()
         assert f"ExecStart={expected_prefix}/bin/petal " in text
+        assert set(" ".join(re.findall(r"(?m)^Before=(.*)", text)).split()) == (
+            {"libvirt-guests.service"} | UNITS_THAT_STOP_EARLIER[unit.stem])
         unit.write_text(text.replace(f"={expected_prefix}/bin/", f"={prefix}/bin/"))
     result = run_process("systemd-analyze", "verify", *units)
     assert (result.returncode, result.stdout + result.stderr) == (0, "")
