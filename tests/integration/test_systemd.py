@@ -19,7 +19,7 @@ import pytest
 from debian_machines import start_machines
 from documented_commands import list_code_blocks, list_shell_commands
 from linux_guest import GUEST_SOURCES, build_write_loop
-from local_cluster import (MIB, PETAL_BINARY, TIMEOUT_SECONDS, reserve_ports, run_checked,
+from local_cluster import (GIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, reserve_ports, run_checked,
                            wait_until)
 from nbd_io import get_socket_path
 
@@ -29,8 +29,10 @@ pytestmark = pytest.mark.skipif("PETAL_TEST_SYSTEMD" not in os.environ,
 COMMANDS = list_shell_commands("deployment", "runbook", "qemu")
 QEMU_COMMAND = "qemu-system-x86_64 -m 2G -monitor stdio $disk"
 DOMAIN_TEMPLATE = ("<domain type='qemu'><name>vm-1</name><memory unit='GiB'>2</memory>"
-                   "<os><type arch='x86_64' machine='pc'>hvm</type></os>{}</domain>")
+                   "<os><type arch='x86_64' machine='pc'>hvm</type></os>"
+                   "<features><acpi/></features>{}</domain>")
 INSTALL_COMMAND = "sudo apt install ./build/petal_*.deb"
+RESIZE_COMMAND = "petal disk resize vm-1 --size 400G --reconnect"
 # Emulated machines often stall for longer than the default timeouts.
 TIMING = 'probe_timeout = "3s"\nelection_timeout = "2s"\ndevice_timeout = "20s"\n'
 STATIC_DATA = random.Random(1).randbytes(8 * MIB)
@@ -147,6 +149,11 @@ class Site:
                                 replacements={"-A": f"-{letter}{format_options}"})
         self.run_documented("sudo systemctl enable --now petal-storage", **options)
 
+    def read_daemon_log(self, machine, role):
+        """Returns the journal since the unit's last start."""
+        return machine.run("sudo journalctl --sync && sudo journalctl _SYSTEMD_INVOCATION_ID="
+                           f"$(systemctl show --value --property InvocationID petal-{role})")
+
     def restart_daemon(self, machine, role):
         self.run_documented("sudo systemctl restart petal-storage", machine=machine,
                             replacements={"storage": role})
@@ -256,17 +263,63 @@ def start_domain(machine, element):
     return lambda command: machine.run(f"sudo virsh qemu-monitor-command vm-1 --hmp {command}")
 
 
+def resume_paused_domain(machine):
+    """libvirt 9.0 pauses a guest with a <disk> element at each disconnection."""
+    wait_until(lambda: "paused" in machine.run("sudo virsh domstate vm-1"), "the guest pauses")
+    wait_until(lambda: "running" in machine.run("sudo virsh resume vm-1 && sleep 5 && "
+                                                "sudo virsh domstate vm-1"), "the guest runs")
+
+
+def run_documented_virsh(site, machine, *commands, replacements=None):
+    """The QEMU page calls the domain `vm`."""
+    return site.run_documented(*commands, machine=machine, prefix="sudo ",
+                               replacements={" vm ": " vm-1 "} | (replacements or {}))
+
+
+def grow_managed_disk(site):
+    site.run_documented(RESIZE_COMMAND)
+    resume_paused_domain(site.admin)
+    run_documented_virsh(site, site.admin, "virsh qemu-monitor-command vm --hmp "
+                         "'qemu-io -d virtio-disk0/virtio-backend \"read 0 512\"'",
+                         "virsh blockresize vm vda 400G")
+    assert re.search(rf"Capacity: +{400 * GIB}\n", site.admin.run("sudo virsh domblkinfo vm-1 vda"))
+
+
+def grow_unmanaged_disk(site, machine):
+    site.run_documented(RESIZE_COMMAND, replacements={"400G": "500G"})
+    reply = run_documented_virsh(
+        site, machine, "virsh qemu-monitor-command vm --hmp 'qemu-io petal-vm-1 \"read 0 512\"'",
+        "virsh qemu-monitor-command vm block_resize "
+        """'{"node-name": "petal-vm-1", "size": 429496729600}'""",
+        replacements={str(400 * GIB): str(500 * GIB)})
+    assert "error" not in json.loads(reply)
+
+
+def hot_plug_disk(site):
+    site.admin.run("petal disk create data-1 --size 1G")
+    site.run_documented("petal disk attach data-1 --gateway compute-1 --format libvirt-disk "
+                        "--target-device vdb >disk.xml",
+                        replacements={"--format": "--uid 64055 --format"})
+    # --persistent needs a defined domain.
+    site.admin.run("sudo virsh dumpxml vm-1 >running.xml && sudo virsh define running.xml")
+    run_documented_virsh(site, site.admin, "virsh attach-device vm disk.xml --persistent")
+    assert re.search(rf"Capacity: +{GIB}\n", site.admin.run("sudo virsh domblkinfo vm-1 vdb"))
+    site.admin.run("sudo virsh undefine vm-1")
+
+
 def run_libvirt_guests(site):
     site.admin.run("petal disk attach vm-1 --gateway compute-1 --force --uid 64055")
     disk = site.run_documented("petal disk attach vm-1 --gateway compute-1 --format libvirt-disk")
     run_monitor_command = start_domain(site.admin, f"<devices>{disk}</devices>")
     wait_for_writes(run_monitor_command)
     site.restart_daemon(site.admin, "gateway")
-    wait_until(lambda: "paused" in site.admin.run("sudo virsh domstate vm-1"), "the guest pauses")
-    wait_until(lambda: "running" in site.admin.run("sudo virsh resume vm-1 && sleep 5 && "
-                                                   "sudo virsh domstate vm-1"), "the guest runs")
+    resume_paused_domain(site.admin)
     wait_for_writes(run_monitor_command)
-    site.admin.run("sudo virsh destroy vm-1")
+    grow_managed_disk(site)
+    hot_plug_disk(site)
+    wait_for_writes(run_monitor_command)
+    site.admin.run("sudo virsh destroy vm-1 && petal disk detach data-1 --gateway compute-1 && "
+                   "petal disk delete data-1")
 
     site.attach_for_qemu("compute-2 --force")
     element = site.run_documented("petal disk attach vm-1 --gateway compute-1 --format libvirt",
@@ -275,6 +328,8 @@ def run_libvirt_guests(site):
     site.compute_hosts[2].run("virt-xml-validate domain.xml")
     wait_for_writes(run_monitor_command)
     site.restart_daemon(site.compute_hosts[2], "gateway")
+    wait_for_writes(run_monitor_command)
+    grow_unmanaged_disk(site, site.compute_hosts[2])
     wait_for_writes(run_monitor_command)
     site.compute_hosts[2].run("sudo virsh destroy vm-1")
     site.admin.run("petal disk attach vm-1 --gateway compute-1 --force")
@@ -303,7 +358,8 @@ def replace_dead_device(site):
     machine = site.servers[1]
     machine.run("echo 1 | sudo tee /sys/block/$(basename $(readlink /dev/disk/by-id/nvme-B))"
                 "/device/device/remove")
-    wait_until(lambda: "nvme-B" in str(site.get_status()["problems"]), "the device is down")
+    wait_until(lambda: any(problem["kind"] == "device_down" and "nvme-B" in str(problem)
+                           for problem in site.get_status()["problems"]), "the device is down")
     site.run_documented("petal server list --devices",
                         "petal server remove storage-1 --device /dev/disk/by-id/nvme-B")
     site.wait_until_healthy(7)
@@ -419,6 +475,14 @@ def start_all_roles(site):
     site.wait_until_healthy(3)
 
 
+def check_host_memory_survives_restart(site):
+    for role in ("metadata", "storage", "gateway"):
+        site.restart_daemon(site.admin, role)
+        site.wait_until_healthy(3)
+        log = site.read_daemon_log(site.admin, role)
+        assert "host memory: reusing" in log and "host memory: created" not in log
+
+
 def test_upgrade_and_libvirt_on_one_machine(tmp_path):
     old_package, package, image_directory = build_image(tmp_path)
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
@@ -440,6 +504,7 @@ def test_upgrade_and_libvirt_on_one_machine(tmp_path):
                                "-readable") == f"/etc/petal/{role}.pem\n"
         machine.run("sudo systemctl restart 'run-*.service'")
         site.wait_until_healthy(3)
+        check_host_memory_survives_restart(site)
         wait_until(lambda: site.get_status()["feature_level"] > 0, "the level rises")
         machine.run(f"sudo -u admin qemu-img convert -n -O raw image '{old_uri}'")
 

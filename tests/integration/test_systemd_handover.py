@@ -24,6 +24,8 @@ def test_reload_and_package_upgrade_disconnect_no_vm(tmp_path):
         old_pid = get_unit_property("MainPID")
         yield
         assert (get_unit_property("MainPID") != old_pid) == replaces_process
+        # The gateway would now disconnect QEMU, unless /proc shows it as a direct client.
+        machine.run(f"sudo qemu-io -r -f raw -c 'read 32M 16M' '{uri}'")
         wait_for_writes(run_monitor_command)
         assert "running" in machine.run("sudo virsh domstate vm-1")
         assert (get_unit_property("ActiveState"), get_unit_property("NRestarts")) == ("active", "0")
@@ -40,6 +42,7 @@ def test_reload_and_package_upgrade_disconnect_no_vm(tmp_path):
         # libvirt 9.0 pauses such a VM at any disconnection.
         disk = machine.run(
             "petal disk attach vm-1 --gateway compute-1 --uid 64055 --format libvirt-disk")
+        uri = machine.run("petal disk attach vm-1 --gateway compute-1").strip()
         run_monitor_command = start_domain(machine, f"<devices>{disk}</devices>")
         wait_for_writes(run_monitor_command)
 
