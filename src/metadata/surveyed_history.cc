@@ -25,10 +25,9 @@ bool LacksChange(const pb::SurveyedHistory& history, const pb::HistoryPosition& 
   // its term has ended.
   if (LacksUpdate(history, position.stamp())) return true;
   const Epoch last_epoch = FindTerm(history, position.stamp().term_id())->last_epoch();
-  // Stores can have missed the last changes if they have kept running, or if their hosts confirm
-  // them. A host knows nothing of a copy on another machine, but that copy has registered.
-  return last_epoch < position.stamp().epoch() && history.has_restarted_store() &&
-         (history.has_unconfirmed_restart() || last_epoch < position.last_incarnation());
+  // Only stores that have kept running can have missed the last changes. The host of a restarted
+  // store cannot confirm it, since a copy may have run on another machine.
+  return last_epoch < position.stamp().epoch() && history.has_restarted_store();
 }
 
 bool RefutesRecovery(const pb::SurveyedHistory& history, const pb::HistoryPosition& position) {

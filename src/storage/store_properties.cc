@@ -27,7 +27,6 @@ void CompareWithHost(const HostCounter& counter, pb::StoreProperties& properties
       if (is_recorded_boot || is_last_boot) boot.set_integrity(pb::Boot::ROLLED_BACK);
     } else if (is_recorded_boot && is_last_boot) {
       boot.set_integrity(pb::Boot::COMPLETE);
-      boot.set_is_confirmed_by_host(true);
     }
   }
 }

@@ -45,8 +45,6 @@ pb::SurveyedHistory BuildHistory(const GlobalState& state, const SurveyedStores&
       add_term(term.id(), term.first_epoch(), term.last_epoch());
       terms[term.id()].set_has_ended(true);
     }
-    if (store.MayHaveRestarted() && !store.IsConfirmedByHost())
-      history.set_has_unconfirmed_restart(true);
   }
   history.set_has_restarted_store(HasRestartedStore(stores));
   for (const auto& [id, term] : terms) *history.add_terms() = term;

@@ -62,14 +62,6 @@ struct SurveyedStore {
                                 [this](const auto& replica) { return IsAdmitted(replica); });
   }
 
-  // Returns whether its host's memory has confirmed each restart since its last registration.
-  bool IsConfirmedByHost() const {
-    return !description.earlier_boots().empty() &&
-           std::ranges::all_of(description.earlier_boots(), [](const pb::Boot& boot) {
-             return boot.is_confirmed_by_host() && boot.integrity() == pb::Boot::COMPLETE;
-           });
-  }
-
   std::set<DiskId> ListStoredDisks() const {
     std::set<DiskId> ids;
     for (const auto& replica : inventory.replicas()) ids.insert(replica.segment().disk());

@@ -471,10 +471,10 @@ class MissedChangeTest : public RecoveryWitnessTest {
   }
 };
 
-TEST_F(MissedChangeTest, StorageServersThatStoppedFirstAreNoOldImages) {
+TEST_F(MissedChangeTest, KnownBugStorageServersThatStoppedFirstCountAsOldImages) {
   ASSERT_NO_FATAL_FAILURE(StopBeforeTheChange());
-  ASSERT_OK(RecoverWithoutMetadataReboot());
-  ASSERT_OK(ReadDisk());
+  const Status status = RecoverWithoutMetadataReboot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "the host of a metadata server");
 }
 
 // The devices and the hosts have the same data as in the next test.
@@ -491,6 +491,29 @@ TEST_F(MissedChangeTest, ImageFromBeforeABypassStopsTheRecovery) {
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   right_->PowerOff();
   right_->RestoreImage(image);
+  GetGateway(0).PowerOff();
+  GetGateway(0).Start();
+  EXPECT_THAT(GetMessage(RecoverWithoutMetadataReboot()), HasSubstr("may be old images"));
+}
+
+// left_ has seen the registration of the copy, and the original's host confirms its device.
+TEST_F(MissedChangeTest, OriginalOfACopiedServerStopsTheRecovery) {
+  auto& host_counter = const_cast<HostCounter&>(*right_->GetStores().front()->GetHostCounter());
+  right_->Kill();
+  const StorageNode::Image original = right_->SaveImage();
+  const uint64_t boot_id = host_counter.GetBootId();
+  const uint64_t commit_counter = host_counter.GetCommitCounter();
+  // The copy runs on another machine.
+  right_->PowerOff();
+  right_->Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(WaitForState(*right_, "current"));
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+
+  right_->PowerOff();
+  right_->RestoreImage(original);
+  host_counter.BeginBoot(boot_id, commit_counter);
   GetGateway(0).PowerOff();
   GetGateway(0).Start();
   EXPECT_THAT(GetMessage(RecoverWithoutMetadataReboot()), HasSubstr("may be old images"));
