@@ -16,7 +16,7 @@ that the gateway owned it, so one gateway could stop the disks of others.
 
 **A gateway that no record names.** It registers for the first time while one server is down, and after the image of the other. It writes, and stops, and the metadata is lost with its hosts' memory.
 An independent tester (a model) rejected the argument that nothing can reveal this. Indeed the other gateways had run beside it, and were told nothing.
-The first registration of a gateway now begins a new term, which the leader sends to every device and gateway. Each gateway keeps its last term over a restart, and the recovery already refuses if no device has that.
+The first registration of a gateway now begins a new term, which the leader sends to every device and gateway. The new gateway [waits for the latter](witness-12-idle-gateway-proves-old-state.md). Each gateway keeps its last term over a restart, and the recovery already refuses if no device has that.
 
 Sending the new gateway's name instead was rejected: it needs a new file on each gateway, and a rule for forgetting names.
 

@@ -43,12 +43,12 @@ Of two storage servers, one is down while an operator trusts the moved member. T
 The original proved its state with the first server, and served old data. No returning node has a trace, so this equals a restart without that server.
 
 The first fix let a group with two storage servers wait for both, or for every member. An independent tester (a model) showed that this breaks a [promised case](../../docs/promises.md#old-images) if one machine runs both roles.
-But in the promised case no machine has rebooted, and every gateway that ran beside the copy has its term, even without disks. So with two storage servers, a matched majority now also needs one
+But in the promised case no machine has rebooted, and every gateway that was connected to the copy [has a new epoch](witness-12-idle-gateway-proves-old-state.md), even without disks. So with two storage servers, a matched majority now also needs one
 gateway whose machine has not rebooted. An unproven leader registers no other, which would then pass for one. The rule is the same for a sole member, where the bug had been open (`OriginalOfATrustedCopyWaitsForAWitness`).
 
 **Cost.** After a member's restart, commands wait if one of two storage servers is missing, a member of a group is too, and every listed gateway is down or has rebooted.
 
-**Still open** if one gateway was stopped while the copy ran, and is the only one to return without a reboot. `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeADetachedDiskWithoutAnIdleGateway`
+**Still open** if one gateway was stopped or cut off from the trust on, and is the only one to return without a reboot. `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeADetachedDiskWithoutAnIdleGateway`
 end with the same data on the running nodes, and the second is promised: the machine that stays away may run an idle gateway. Waiting for every gateway would break it.
 Refusing the trust would leave a lost server without a remedy. Erase the original directory of a member that has moved.
 

@@ -142,6 +142,28 @@ class StateProofTest : public RecoveryScenario, public ::testing::WithParamInter
     return ListDisks().ok();
   }
 
+  // gateway-1 has no disks, and registers with a copy of metadata-0 before its first command.
+  // Its link is slow, and it is killed as soon as the trust has succeeded.
+  void ExpectIdleGatewayToRefuteTheOriginal() {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    simulation_.RunFor(10s);
+    GetGateway(1).SetProvesExits(true);
+    const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+    GetStorage(0).Pause();
+    simulation_.RunFor(5s);
+    for (MetadataNode& node : cluster_.GetMetadataNodes())
+      network_.SetLinkLatency(node.GetName(), "gateway-1", 50ms);
+    ASSERT_OK(Trust("'metadata-0'"));
+    GetGateway(1).Kill();
+    for (MetadataNode& node : cluster_.GetMetadataNodes())
+      network_.SetLinkLatency(node.GetName(), "gateway-1", 1ms);
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(WriteDisk());
+    GetGateway(0).PowerOff();
+    ReturnToFirstMachine(first_machine);
+    EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+  }
+
   void ExpectOriginalOfATrustedCopyToWait() {
     ASSERT_NO_FATAL_FAILURE(AttachOnAnotherMachine(/*needs_trust=*/true));
     EXPECT_FALSE(ListDisks().ok());
@@ -388,10 +410,23 @@ TEST_P(TwoServerProofTest, OriginalOfATrustedCopyWaitsForAWitness) {
   ExpectOriginalOfATrustedCopyToWait();
 }
 
+TEST_P(TwoServerProofTest, IdleGatewayRefutesTheOriginalOfATrustedCopy) {
+  ExpectIdleGatewayToRefuteTheOriginal();
+}
+
 // The nodes have the same data as in KilledProcessesServeADetachedDiskWithoutAnIdleGateway.
 TEST_P(TwoServerProofTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
   const bool is_answered = IsAnsweredBesideAnUninformedGateway();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+TEST_P(TwoServerProofTest, SilentGatewayDoesNotPreventTheTrust) {
+  MoveToAnotherMachine();
+  GetStorage(0).Pause();
+  simulation_.RunFor(5s);
+  GetGateway(1).Pause();
+  ASSERT_OK(Trust("'metadata-0'"));
+  ASSERT_OK(ListDisks());
 }
 
 TEST_P(TwoServerProofTest, KnownBugHungDriveDelaysTheProof) {
@@ -463,6 +498,10 @@ TEST_P(SoleMemberOfTwoServersTest, StatusNamesAMissingOwner) { ExpectStatusToNam
 
 TEST_P(SoleMemberOfTwoServersTest, OriginalOfATrustedCopyWaitsForAWitness) {
   ExpectOriginalOfATrustedCopyToWait();
+}
+
+TEST_P(SoleMemberOfTwoServersTest, IdleGatewayRefutesTheOriginalOfATrustedCopy) {
+  ExpectIdleGatewayToRefuteTheOriginal();
 }
 
 TEST_P(SoleMemberOfTwoServersTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {

@@ -77,14 +77,14 @@ class WitnessLimitTest : public RecoveryScenario {
     return !first_block.empty() && ReadFirstBlock(0) == first_block;
   }
 
-  Client& StartNewGateway(SimulatedProcess& process) {
+  Client& StartNewGateway(SimulatedProcess& process, Duration run_time = 1s) {
     const auto& client = process.Emplace<std::unique_ptr<Client>>(
         Client::Start(process, process.GetNetwork(),
                       {.cluster = cluster_.GetConfig().cluster,
                        .name = "new-gateway",
                        .instance_id = 1,
                        .uri_template = "nbd://new-gateway/{}"}));
-    simulation_.RunFor(1s);
+    simulation_.RunFor(run_time);
     return *client;
   }
 
@@ -141,6 +141,18 @@ TEST_F(WitnessLimitTest, OtherGatewaysRevealAnUnrecordedGateway) {
   ASSERT_FALSE(ReadsFirstWriteAfterRecovery(/*restores_image=*/true, /*reboots_gateways=*/false));
   EXPECT_THAT(GetMessage(RunMetadataRecovery(cluster_, GetMetadata(0), {})),
               ::testing::HasSubstr("may be old images"));
+}
+
+TEST_F(WitnessLimitTest, NewGatewayGetsNoDiskBeforeTheOthersHaveItsTerm) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  GetGateway(1).Pause();
+  SimulatedProcess process(simulation_, "new-gateway");
+  Client& client = StartNewGateway(process, /*run_time=*/200ms);
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'new-gateway'", 1s).IgnoreError();
+  EXPECT_EQ(client.FindDisk("disk"), nullptr);
+  // The wait for a silent gateway has a timeout.
+  EXPECT_TRUE(simulation_.RunUntil([&] { return client.FindDisk("disk") != nullptr; }, 3s));
+  process.Crash(CrashKind::kKill);
 }
 
 TEST_F(WitnessLimitTest, NewGatewayIsNoSignOfOldImages) {

@@ -10,6 +10,7 @@
 #include "base/coverage.h"
 #include "metadata/leader/admin/command_confirmation.h"
 #include "metadata/leader/admin/request_keys.h"
+#include "metadata/leader/sessions/node_queries.h"
 #include "metadata/recovery/surveyed_store.h"
 #include "metadata/rules/command_witnesses.h"
 #include "metadata/rules/store_relation.h"
@@ -187,7 +188,7 @@ bool StateProof::MayHaveForgottenChange(const pb::StoreRecord& store) const {
 }
 
 // With two storage servers, a copy that an operator has trusted may have informed only the missing
-// one, and the gateways that ran beside it.
+// one, and the gateways that were connected to it.
 bool StateProof::NeedsGatewayWitness() const {
   const GlobalState& state = context_.state;
   if (CountWitnessServers(state) >= kMinRedundantWitnessCount) return false;
@@ -319,6 +320,18 @@ Task<Status> StateProof::TakeTrustedMembers(pb::AdminRequest& request) {
   }
   trusted_members_.merge(addresses);
   if (!std::ranges::includes(trusted_members_, ListRestartedMembers())) co_return absl::OkStatus();
+  // A trusted member may be a copy, and its original would accept any gateway as a witness. So the
+  // gateways first get an epoch that the original lacks; see NeedsGatewayWitness.
+  if (CountWitnessServers(state) < kMinRedundantWitnessCount) {
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(pb::Command()));
+    co_await DeliverGatewayUpdates(gateways_);
+    if (log_.IsProven()) co_return absl::OkStatus();
+    PETAL_CO_RETURN_IF_ERROR(CheckNotContradicted());
+    if (round != log_.GetProofRound() ||
+        !std::ranges::includes(trusted_members_, ListRestartedMembers())) {
+      co_return absl::UnavailableError("a metadata server has just started");
+    }
+  }
   MarkCovered("metadata.state_trusted");
   log_.MarkProven();
   context_.log.AddEvent(

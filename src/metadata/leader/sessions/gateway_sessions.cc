@@ -7,6 +7,7 @@
 #include "metadata/leader/membership/duplicate_guard.h"
 #include "metadata/leader/reconfiguration/read_lease_record.h"
 #include "metadata/leader/sessions/gateway_views.h"
+#include "metadata/leader/sessions/node_queries.h"
 #include "metadata/rules/command_witnesses.h"
 #include "protocol/conversions.h"
 
@@ -55,6 +56,8 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
       request.shard_index() >= gateway->second.shard_count()) {
     co_return absl::UnavailableError("the registration is outdated");
   }
+  if (unannounced_gateways_.contains(request.name()))
+    co_return absl::UnavailableError("the other gateways have not yet confirmed the new term");
   if (const auto held = held_exports_.lower_bound({request.name(), ""});
       held != held_exports_.end() && held->first == request.name()) {
     co_return absl::UnavailableError("a detach from this gateway is unfinished");
@@ -113,9 +116,15 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
   // A metadata recovery from devices that predate this gateway would not await it. Every other
   // gateway therefore learns of a new term, which those devices lack.
   const bool begins_term = old_instance == 0 && !is_library_client && !context_.state.disks.empty();
-  if (begins_term) context_.log.BeginTerm();
+  if (begins_term) {
+    context_.log.BeginTerm();
+    unannounced_gateways_.insert(request.name());
+  }
   const Status status = co_await context_.log.Commit(std::move(command));
-  if (begins_term) UpdateAllSessions();
+  if (begins_term) {
+    co_await DeliverGatewayUpdates(*this);
+    unannounced_gateways_.erase(request.name());
+  }
   const auto committing = committing_instances_.find(request.name());
   if (committing != committing_instances_.end() && committing->second == request.instance()) {
     committing_instances_.erase(committing);

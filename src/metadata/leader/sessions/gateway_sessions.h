@@ -116,6 +116,8 @@ class GatewaySessions {
   std::map<std::string, uint64_t> inherited_history_rounds_;
   // By gateway name, the instance whose registration command is under way.
   std::map<std::string, uint64_t> committing_instances_;
+  // The new gateways whose term is being sent to the others. None of their shards gets a session.
+  std::set<std::string> unannounced_gateways_;
   HeldExports held_exports_;
 };
 
