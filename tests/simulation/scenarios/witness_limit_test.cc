@@ -51,6 +51,18 @@ class WitnessLimitTest : public RecoveryScenario {
     return !first_block.empty() && ReadFirstBlock(1) == first_block;
   }
 
+  // Both storage servers return from images, just after gateway-0 has paused.
+  void RestoreImagesBesideASilentOwner() {
+    const std::array images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
+    EXPECT_TRUE(WriteDisk().ok());
+    GetGateway(0).Pause();
+    for (size_t index = 0; index < images.size(); ++index) {
+      GetStorage(index).PowerOff();
+      GetStorage(index).RestoreImage(images[index]);
+      GetStorage(index).Start();
+    }
+  }
+
   // Returns whether gateway-0 reads the first write after a recovery beside a stopped gateway that
   // has registered only while storage-1 was down, and after the image of storage-0.
   bool ReadsFirstWriteAfterRecovery(bool restores_image, bool reboots_gateways = true) {
@@ -114,6 +126,32 @@ TEST_F(WitnessLimitTest, TwoImagesWaitForTheOwnerUnlessTheSiteHasLostPower) {
   EXPECT_FALSE(ReadsFirstWriteAfterTakeover(/*restores_images=*/true, /*reboots_metadata=*/false));
   GetGateway(0).Start();
   EXPECT_THAT(ReadFirstBlock(1), ::testing::IsEmpty());
+}
+
+TEST_F(WitnessLimitTest, TwoImagesWaitForAnOwnerThatHasJustPaused) {
+  RestoreImagesBesideASilentOwner();
+  simulation_.RunFor(5s);
+  ForceTakeover().IgnoreError();
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
+TEST_F(WitnessLimitTest, ImmediateTakeoverWaitsForAnOwnerThatHasJustPaused) {
+  RestoreImagesBesideASilentOwner();
+  ForceTakeover().IgnoreError();
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
+TEST_F(WitnessLimitTest, StatusNamesTheMissingOwnerDuringEveryRetry) {
+  GetGateway(0).PowerOff();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  simulation_.RunFor(10s);
+  for (int sample = 0; sample < 40; ++sample) {
+    simulation_.RunFor(250ms);
+    const std::string status = cluster_.CallAdmin("get_status").value().DebugString();
+    ASSERT_THAT(status, ::testing::HasSubstr("the return of gateway-0 can end the wait"));
+    ASSERT_THAT(status, ::testing::Not(::testing::HasSubstr("--accept-data-loss")));
+  }
 }
 
 TEST_F(WitnessLimitTest, ReturnOfTheOwnerEndsTheWaitOfRebootedReplicas) {

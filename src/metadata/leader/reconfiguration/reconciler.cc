@@ -211,7 +211,11 @@ Task<> Reconciler::RunReadmissions(std::vector<SegmentChange> proposals) {
     if (change != changes.end() && change->GetId() == proposal.GetId()) {
       ++change;
     } else {
-      FinishChange(proposal.GetId(), ChangeOutcome::kFailed, due_ids);
+      // A refused readmission does not tell why, so the reason of the last sealed change stays.
+      const SegmentId id = proposal.GetId();
+      FinishChange(id,
+                   IsWitnessMissing(id) ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed,
+                   due_ids);
     }
   }
   if (!changes.empty()) tasks_.Spawn(ActivateConfigs(std::move(changes)));

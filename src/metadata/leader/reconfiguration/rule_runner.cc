@@ -9,7 +9,7 @@
 namespace petal {
 namespace {
 
-// Returns whether several replicas may be old images while their last owner is down. After a power
+// Returns whether several replicas may be old images, and their last owner can tell. After a power
 // loss of the whole site they must serve without it, but the leader's host has then rebooted too.
 bool AwaitsOwnerWitness(const LeaderContext& context, GatewaySessions& gateways, SegmentId id,
                         const SegmentFacts& facts) {
@@ -23,8 +23,13 @@ bool AwaitsOwnerWitness(const LeaderContext& context, GatewaySessions& gateways,
   if (unproven_count < 2) return false;
   const pb::GatewayRecord* owner = context.state.FindSegmentOwner(id);
   // A library client does not return.
-  return owner != nullptr && !owner->uri_template().empty() &&
-         !gateways.IsConnected(owner->name(), id.disk);
+  if (owner == nullptr || owner->uri_template().empty()) return false;
+  // A silent gateway counts as connected for a while. The present owner must answer the seal, and a
+  // former one must confirm the update that has deposed it.
+  if (!facts.ChangesGeneration() || !gateways.IsConnected(owner->name(), id.disk)) return true;
+  const GatewaySession& session = *gateways.FindSession(owner->name(), id.disk);
+  return session.applied_epoch <
+         std::min(session.sent_epoch, context.state.disks.at(id.disk).record.epoch());
 }
 
 }  // namespace
