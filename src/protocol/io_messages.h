@@ -186,11 +186,6 @@ inline uint64_t GetEmptyPrefixEnd(ByteSpan payload, BlockRange blocks) {
   return std::clamp(LoadStruct<IoExtent>(payload).blocks.end, blocks.begin, blocks.end);
 }
 
-// As the snapshot of a kChangesFlag request, this asks whether the server knows that the disk has
-// no parent. If so, the reply is one empty extent, and otherwise it is empty. From
-// kFeatureLevelV07.
-inline constexpr Layer kUnlinkQuery = kTopLayer - 1;
-
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
 inline constexpr uint64_t kMaxWhiteoutBlocks = 1024;

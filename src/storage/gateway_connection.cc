@@ -138,10 +138,7 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
                     record_mask ? GetStructBytes(header) : GetStructBytes(reply), payload);
 }
 
-std::optional<std::string> ListExtents(const StoreSet& stores, Replica& replica,
-                                       const IoRequest& request, ByteSpan data) {
-  if (ListsChanges(request) && LoadStruct<Layer>(data) == kUnlinkQuery)
-    return std::string(stores.IsUnlinked(replica.GetId().disk) ? sizeof(IoExtent) : 0, '\0');
+std::optional<std::string> ListExtents(Replica& replica, const IoRequest& request, ByteSpan data) {
   if (ListsChanges(request)) return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
@@ -358,7 +355,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kPrepareFill:
       return Read(*replica, request, flags, arrival_time);
     case IoOperation::kListExtents: {
-      const std::optional<std::string> extents = ListExtents(stores_, *replica, request, data);
+      const std::optional<std::string> extents = ListExtents(*replica, request, data);
       if (!extents) return SendReply(channel, store, {tag, IoResult::kRetry});
       return SendReply(channel, store, {tag, result, flags}, AsBytes(*extents));
     }

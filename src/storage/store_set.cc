@@ -171,12 +171,6 @@ void StoreSet::ApplyWriteGrant(const pb::MapUpdate& grant) {
   }
 }
 
-bool StoreSet::IsUnlinked(DiskId disk) const {
-  const auto entry = disks_.find(disk);
-  return entry != disks_.end() && entry->second.write_bounds.slot_count() != 0 &&
-         !entry->second.write_bounds.has_parent();
-}
-
 bool StoreSet::IsWithinBounds(const IoRequest& write) const {
   const auto disk = disks_.find(write.tag.segment.disk);
   if (disk == disks_.end() || disk->second.write_bounds.slot_count() == 0) return true;

@@ -48,8 +48,6 @@ class StoreSet {
   bool MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const;
   // Returns whether a write to `layer` could change a finished snapshot.
   bool IsLayerFrozen(DiskId disk, Layer layer) const;
-  // Returns whether the leader has described `disk` without a parent.
-  bool IsUnlinked(DiskId disk) const;
   // Returns false if `write` exceeds the known size or layers of its disk.
   bool IsWithinBounds(const IoRequest& write) const;
   // Returns whether a view has named a store at `address`.

@@ -14,9 +14,6 @@ namespace {
 // The request starts again, because a void lease does not prove that the clone lacks a block.
 Status MakeVoidLeaseError() { return absl::CancelledError("the read lease was void"); }
 
-// Above the waits in a boot storm, to which the queries would add load.
-constexpr Duration kUnlinkQueryInterval = 2s;
-
 // Returns the data extents of `own`, and the parts of those of `parent` that `own` does not cover.
 std::vector<IoExtent> OverlayExtents(BlockRange blocks, ByteSpan own, ByteSpan parent) {
   std::vector<bool> has_data(blocks.GetCount());
@@ -48,9 +45,6 @@ struct CloneReader::Assembly : ReadCancellation {
   SegmentRead read;
   bool reads_only_parent = false;
   bool has_parent_part = false;
-  // It has waited for the parent at the last call of QueryUnlinkForSlowReads.
-  bool is_slow = false;
-  bool has_unlink_query = false;
   uint32_t pending_part_count = 0;
   // For a kRead: the blocks that await the disk's own replicas, and those that await the parent.
   uint64_t own_mask = 0;
@@ -63,7 +57,7 @@ struct CloneReader::Assembly : ReadCancellation {
 };
 
 CloneReader::CloneReader(ClientContext& context, DiskId id, std::deque<Segment>& segments)
-    : context_(context), id_(id), segments_(segments), unlink_query_timer_(context.GetLoop()) {
+    : context_(context), id_(id), segments_(segments) {
   context.GetCloneReaders()[id] = this;
 }
 
@@ -78,52 +72,18 @@ void CloneReader::ApplyDiskView(const pb::DiskView& view) {
   // that are still in progress.
   if (view.id() == 0) return;
   link_ = view.parent();
-  is_link_outdated_ = false;
   if (HasParent()) return;
+  // The parent may be deleted now, and the disk has a copy of all its data.
   while (!assemblies_.empty()) {
+    MarkCovered("client.read_during_unlink");
     const AssemblyPointer assembly = assemblies_.front();
-    RestartRead(assembly);
-  }
-}
-
-// The parent may be deleted now, and the disk has a copy of all its data.
-void CloneReader::RestartRead(const AssemblyPointer& assembly) {
-  MarkCovered("client.read_during_unlink");
-  SegmentRead read = TakeRead(*assembly);
-  if (assembly->reads_only_parent || read.may_be_withdrawn) {
-    read.on_done(absl::CancelledError("the parent was unlinked"), {});
-  } else {
-    segments_[assembly->segment].Read(std::move(read));
-  }
-}
-
-void CloneReader::QueryUnlinkForSlowReads() {
-  if (assemblies_.empty() || GetFeatureLevel() < kFeatureLevelV07) return;
-  unlink_query_timer_.Start(kUnlinkQueryInterval, [this] { QueryUnlinkForSlowReads(); });
-  for (const AssemblyPointer& assembly : assemblies_) {
-    if (assembly->has_parent_part && !assembly->reads_only_parent &&
-        std::exchange(assembly->is_slow, true) && !assembly->has_unlink_query) {
-      QueryUnlink(assembly);
+    SegmentRead read = TakeRead(*assembly);
+    if (assembly->reads_only_parent || read.may_be_withdrawn) {
+      read.on_done(absl::CancelledError("the parent was unlinked"), {});
+    } else {
+      segments_[assembly->segment].Read(std::move(read));
     }
   }
-}
-
-void CloneReader::QueryUnlink(const AssemblyPointer& assembly) {
-  assembly->has_unlink_query = true;
-  const auto on_done = [this, assembly](const Status& status, ByteSpan payload) {
-    assembly->has_unlink_query = false;
-    if (assembly->is_cancelled || !status.ok() || payload.empty()) return;
-    is_link_outdated_ = true;
-    RestartRead(assembly);
-  };
-  // As a cancelled read, it delays no write. The next call repeats it after a refusal.
-  segments_[assembly->segment].Read(
-      {.operation = IoOperation::kListExtents,
-       .blocks = assembly->read.blocks,
-       .layer = assembly->read.layer,
-       .on_done = on_done,
-       .base_layer = kUnlinkQuery,
-       .cancellation = std::make_shared<ReadCancellation>(ReadCancellation{.is_cancelled = true})});
 }
 
 CloneReader* CloneReader::FindParent() const {
@@ -167,7 +127,7 @@ BlockRange CloneReader::ClipToParent(uint32_t segment, BlockRange blocks) const 
 
 void CloneReader::Read(uint32_t segment, SegmentRead read) {
   const BlockRange blocks = read.blocks;
-  if (!HasParent() || is_link_outdated_ || ClipToParent(segment, blocks).GetCount() == 0) {
+  if (!HasParent() || ClipToParent(segment, blocks).GetCount() == 0) {
     return segments_[segment].Read(std::move(read));
   }
   ReadOwnPart(CreateAssembly(segment, std::move(read)), blocks);
@@ -304,7 +264,6 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
                                  bool is_direct) {
   MarkCovered("client.parent_read");
   assembly->has_parent_part = true;
-  unlink_query_timer_.StartIfIdle(kUnlinkQueryInterval, [this] { QueryUnlinkForSlowReads(); });
   const bool needs_lease = is_direct && assembly->read.layer == kTopLayer;
   const Time void_lease_end = segments_[assembly->segment].GetVoidLeaseEnd();
   const auto begin_part = [&](BlockRange part) {

@@ -75,12 +75,6 @@ class CloneReader {
   // Returns whether the parent has a shareable request in flight that begins at `first_block`. A
   // direct read may not share it, but one that has asked this disk's replicas may.
   bool HasParentRequest(uint32_t segment, uint64_t first_block) const;
-  // Ends `assembly` without the parent, which a flatten has unlinked.
-  void RestartRead(const AssemblyPointer& assembly);
-  // For each read that the parent has delayed, asks this disk's servers whether it is unlinked. The
-  // former parent's servers refuse a gateway that has missed that update.
-  void QueryUnlinkForSlowReads();
-  void QueryUnlink(const AssemblyPointer& assembly);
   AssemblyPointer CreateAssembly(uint32_t segment, SegmentRead read);
   // Cancels the unfinished parts.
   SegmentRead TakeRead(Assembly& assembly);
@@ -100,10 +94,6 @@ class CloneReader {
   std::deque<Segment>& segments_;
   // Its layer is 0 without a parent.
   pb::ParentLink link_;
-  // A server has reported the unlink since the last view. Only Read uses it, because a delayed view
-  // may still have the link, and would then need the whiteouts of a trim.
-  bool is_link_outdated_ = false;
-  Timer unlink_query_timer_;
   bool has_served_clone_ = false;
   std::list<AssemblyPointer> assemblies_;
   // The reads that wait for each request of ReadForClone.
