@@ -1,6 +1,8 @@
 """The Cinder volume driver. A volume is the petal disk of the same name."""
 
 import contextlib
+import itertools
+import re
 import time
 import urllib.parse
 from collections.abc import Iterator
@@ -25,6 +27,8 @@ GIB = 1 << 30
 MIN_COPY_COUNT = 2
 MAX_FILL_RATIO = 0.99
 PENDING_COPY_TIMEOUT_SECONDS = 600
+MAX_QUERY_ID_COUNT = 500
+UUID_PATTERN = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 # The values of a volume's provider_location while its disks may differ from its volume type.
 RETYPE_MARKER = "petal-retype"
 EXTRA_COPY_MARKER = "petal-extra-copy"
@@ -162,9 +166,13 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
     def _delete_failed_creations(self, disk_names: set[str]) -> None:
         """Cinder deletes a volume without a host without calling the driver."""
         # A volume that was never launched has no user data, and no migrated volume has its name.
-        for volume in objects.VolumeList.get_all(
-                cinder_context.get_admin_context(read_deleted="only"),
-                filters={"launched_at": None}):
+        # Without the IDs, the query would return every such volume that the database has kept.
+        volume_ids = sorted({*UUID_PATTERN.findall(" ".join(disk_names))})
+        context = cinder_context.get_admin_context(read_deleted="only")
+        for volume in itertools.chain.from_iterable(
+                objects.VolumeList.get_all(context, filters={
+                    "launched_at": None, "id": volume_ids[index:index + MAX_QUERY_ID_COUNT]})
+                for index in range(0, len(volume_ids), MAX_QUERY_ID_COUNT)):
             if (not volume.host and disk_names & {volume.name, STAGED_PREFIX + volume.name}
                     and (lock := get_disk_lock(volume.id)).acquire(blocking=False)):
                 try:
