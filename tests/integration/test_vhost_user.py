@@ -412,8 +412,9 @@ def test_requests_in_flight_survive_gateway_crashes(cluster):
     with ThreadPoolExecutor() as pool:
         run = pool.submit(cluster.run_json, "bench", "--gateway=gateway-0", "--protocol=vhost-user",
                           "--disks=2", "--depth=64", "--working-set=8M", "--duration=4s")
-        wait_until(lambda: run.done() or len(cluster.run_json(
-            "top", "--count=1", "--interval=100ms")["disks"]) == 2, "both disks have requests")
+        wait_until(lambda: run.done() or sum(
+            disk["writes"]["operations_per_second"] > 0 for disk in cluster.run_json(
+                "top", "--count=1", "--interval=100ms")["disks"]) == 2, "both disks have requests")
         for signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
             cluster.stop_node("gateway-0", signal_number)
             cluster.manage("start-node", "gateway-0")
