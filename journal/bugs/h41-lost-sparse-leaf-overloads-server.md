@@ -16,6 +16,10 @@ Each part is followed by a pause of four times its duration. A part that no repl
 
 The tester's case now takes about 5 s, without a bypass. With 510 snapshots it took 8 and 9 s on an overloaded machine, and the server was bypassed once in one of those two runs.
 
+**Still open under load.** An independent tester (a model) of the fix used the damaged disk meanwhile. With 300 snapshots and 200 writes a second, the server was bypassed or declared down 19 times, and the leaf was not restored
+45 s after the load. Reads alone, or 30 snapshots, also showed it; with 450 snapshots the server took 2.1 GiB. The machine was overloaded, but the undamaged control had no such event. Each write splits a page of the lost run,
+and `LeafWriter::TryRewrite` encodes an entry for each block and layer in one step. The expected failure `KnownBugEachHoleHasALostRecordForEachSnapshot` shows that number of records, but not the stall.
+
 **What still takes time by the records.** A copy or a sync that transfers lost records; a run that the other replica has lost too; and a pass in which a spare only lowers the version bounds.
 These proceed in bounded steps.
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/store_fixture.h"
 
@@ -49,6 +51,21 @@ TEST_F(LostLeafTest, WriteInADeletedLayerReplacesALostRecord) {
     ASSERT_EQ(Write(block, MakeBlocks(9000), /*layer=*/1), absl::OkStatus());
     EXPECT_EQ(ReadValue(block, /*layer=*/2), 9000);
   }
+}
+
+// Each write into that range encodes them again.
+TEST_F(LostLeafTest, KnownBugEachHoleHasALostRecordForEachSnapshot) {
+  constexpr uint64_t kWriteCount = 64;
+  constexpr uint64_t kStride = 17;
+  LayerSet layers;
+  while (layers.head < 128) layers.snapshots.push_back(layers.head++);
+  GetStore().SetLayers(kSegment, layers);
+  for (uint64_t i = 0; i < kWriteCount; ++i)
+    ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(1), layers.head), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(DestroyLeaves());
+  const uint64_t record_count = host.ReadRecords(kSegment, kAllBlocks).value().records.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(record_count, kWriteCount * (kStride + layers.head)),
+                          "record_count");
 }
 
 // The leaves of blocks [0, kEndBlock) are lost below 128 snapshots.
