@@ -9,7 +9,7 @@ with `--force`, and it reads old data.
 
 **Fix.** An independent tester (a model) accepted the argument below only in part. It holds only for a power loss of the whole site, and the leader can recognize the other cases:
 its host remembers the first epoch since its boot. If that precedes the replicas' previous start, the site has not lost power. Two unproven replicas then wait
-for their last owner to [answer](witness-13-silent-owner-is-not-awaited.md) or register again, or for `server trust`. A library client is not awaited, and neither is an owner whose watermark a failed seal has recorded.
+for their last owner to [answer](witness-15-silent-owner-is-not-awaited.md) or register again, or for `server trust`. A library client is not awaited, and neither is an owner whose watermark a failed seal has recorded.
 
 **What failed.** Without that last exception, `RevealedRollbackOutlivesTheOwnerAndTheLeader` waited for an owner that had already testified.
 

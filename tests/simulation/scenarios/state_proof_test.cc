@@ -420,6 +420,17 @@ TEST_P(TwoServerProofTest, KnownBugTrustOnAnotherMachineLeavesNoWitness) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
 }
 
+TEST_P(TwoServerProofTest, KnownBugKilledProcessesWaitForAGatewayWithoutDisks) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  GetGateway(0).PowerOff();
+  GetGateway(1).PowerOff();
+  RestartWithoutOneServerOfEachRole();
+  const bool is_answered = ListDisks().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+  GetMetadata(1).Start();
+  ASSERT_OK(cluster_.CallAdmin("list_disks"));
+}
+
 TEST_P(TwoServerProofTest, SilentGatewayDoesNotPreventTheTrust) {
   MoveToAnotherMachine();
   GetStorage(0).Pause();
