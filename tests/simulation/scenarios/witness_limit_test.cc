@@ -141,6 +141,20 @@ TEST_F(WitnessLimitTest, ImmediateTakeoverWaitsForAnOwnerThatHasJustPaused) {
   EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
+TEST_F(WitnessLimitTest, KnownBugDeposedOwnerConfirmsBeforeItsWatermarkArrives) {
+  const std::vector<uint8_t> first_block = ReadFirstBlock(0);
+  ASSERT_FALSE(first_block.empty());
+  RestoreImagesBesideASilentOwner();
+  ForceTakeover().IgnoreError();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  // The owner's first report must find no leader, and its heartbeat a new one.
+  simulation_.RunFor(325ms);
+  GetGateway(0).GetProcess().Resume();
+  const bool reads_old_data = ReadFirstBlock(1) == first_block;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_old_data), "reads_old_data");
+}
+
 TEST_F(WitnessLimitTest, StatusNamesTheMissingOwnerDuringEveryRetry) {
   GetGateway(0).PowerOff();
   for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
