@@ -86,6 +86,7 @@ each defect. An *independent* test or review is one by a language model that did
 - [Handshake storms](handshake-storms.md)
 - [The fleet run of 0.6.0](fleet.md)
 - [Where the time goes in the main job](time-breakdown.md)
+- [The cost of the fixes of 0.7.0](cost-of-0.7.0.md)
 
 ## Gateways and VMs
 
