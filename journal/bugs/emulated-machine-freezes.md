@@ -6,3 +6,5 @@
 stayed busy for 26 minutes. Neither its console nor its system log showed a cause. After a power cycle, the same command succeeded.
 
 **Cause.** Unknown. The whole machine stopped, which suggests QEMU's emulation or the guest kernel. No fix was tried.
+
+It did not recur in a later run of that test, nor in eight runs that started a VM on one machine. On an overloaded host, a single SSH command can take a minute.

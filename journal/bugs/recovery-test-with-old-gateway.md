@@ -9,5 +9,5 @@ the test depended on the gateway reconnecting before the level rose.
 
 **Fix.** That test, and two others with the same race, upgrade the gateway before the recovery. Their assertions are unchanged.
 
-**Another race, still open.** `replace_dead_device` in `test_systemd.py`, which CI skips, waits for any problem that names the device. It once matched
-`device_slow`, and `server remove --device` then rightly refused. It should wait for the state `down`.
+**Another race.** `replace_dead_device` in `test_systemd.py`, which CI skips, waited for any problem that names the device. It once matched
+`device_slow`, and `server remove --device` then rightly refused. It now waits for `device_down`.

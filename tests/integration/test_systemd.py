@@ -359,7 +359,8 @@ def replace_dead_device(site):
     machine.run("echo 1 | sudo tee /sys/block/$(basename $(readlink /dev/disk/by-id/nvme-B))"
                 "/device/device/remove")
     wait_until(lambda: any(problem["kind"] == "device_down" and "nvme-B" in str(problem)
-                           for problem in site.get_status()["problems"]), "the device is down")
+                           for problem in site.get_status()["problem_details"]),
+               "the device is down")
     site.run_documented("petal server list --devices",
                         "petal server remove storage-1 --device /dev/disk/by-id/nvme-B")
     site.wait_until_healthy(7)
