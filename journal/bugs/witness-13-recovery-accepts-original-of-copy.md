@@ -13,6 +13,6 @@ That history is the union of all devices and the backup. The mirror had seen the
 **Rejected.** Comparing each store's own last epoch with the last registration. That is safe only if every run of a copy raises the registration that each witness holds,
 across restored metadata, removed devices and members of older releases. This has not been shown, and an error serves old data silently.
 
-**Cost.** witness-11 is open again. Nothing depends on `Boot.is_confirmed_by_host`, `SurveyedHistory.has_unconfirmed_restart` or `HistoryPosition.last_incarnation` any more.
+**Cost.** witness-11 is open again.
 
 **Test.** `MissedChangeTest.OriginalOfACopiedServerStopsTheRecovery`.

@@ -99,7 +99,7 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
 MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config,
                              const std::filesystem::path& config_path) {
   MetadataOptions options;
-  options.change_witness = OpenWitness<ChangeWitness>(cluster, config_path, "metadata change 1");
+  options.change_witness = OpenWitness<ChangeWitness>(cluster, config_path, "metadata change 2");
   options.cluster = cluster;
   options.worker_count = GetMetadataWorkerCount();
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };

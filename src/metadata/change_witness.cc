@@ -20,7 +20,6 @@ pb::HistoryPosition ChangeWitness::GetPosition() const {
   position.set_installation_id(installation_id_);
   position.mutable_stamp()->set_epoch(epoch_);
   position.mutable_stamp()->set_term_id(term_id_);
-  position.set_last_incarnation(last_incarnation_);
   return position;
 }
 
@@ -37,17 +36,12 @@ void ChangeWitness::RecordCommand(const GlobalState& state) {
       RefutesState(state)) {
     return;
   }
-  Epoch last_incarnation = 0;
-  for (const auto& [id, boot] : state.store_boots)
-    last_incarnation = std::max(last_incarnation, boot.incarnation);
-  last_incarnation_ = last_incarnation;
   StorePosition(state.installation_id, state.epoch, state.terms.back().term_id());
 }
 
 void ChangeWitness::RecordPeerPosition(const GlobalState& state,
                                        const pb::HistoryPosition& position) {
   if (!LacksPosition(state, position) || RefutesState(state)) return;
-  last_incarnation_ = position.last_incarnation();
   StorePosition(position.installation_id(), position.stamp().epoch(), position.stamp().term_id());
 }
 

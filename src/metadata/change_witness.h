@@ -37,7 +37,6 @@ class ChangeWitness {
   std::atomic<uint64_t> installation_id_;
   std::atomic<uint64_t> epoch_;
   std::atomic<uint64_t> term_id_;
-  std::atomic<uint64_t> last_incarnation_;
   // The lowest epoch of a proven command since the host has booted.
   std::atomic<uint64_t> first_epoch_;
 };
