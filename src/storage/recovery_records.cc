@@ -19,19 +19,6 @@ constexpr uint64_t kDeviceBytesPerBackupByte = 1000;
 
 uint32_t GetDiskKey(DiskId disk) { return disk / kDisksPerKey % BlobTable::kKeyCount; }
 
-Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk& chunk) {
-  const bool is_full = store.IsPastRepairLimit(RepairUrgency::kBackground);
-  // A command may wait for a backup, so a small one may use the space above the limits of repair.
-  if (is_full && chunk.chunk_count() * chunk.data().size() >
-                     store.GetBlocks().GetUsage().capacity_bytes / kDeviceBytesPerBackupByte) {
-    return absl::ResourceExhaustedError("the device is full");
-  }
-  // An overwrite needs no free space, and keeps the earlier backup if it fails.
-  const bool overwrites_backup = is_full && table.ListKeys().size() == 1;
-  if (chunk.index() == 0 && !overwrites_backup) table.DeleteAllValues();
-  return table.PutValue(chunk.index(), chunk.SerializeAsString());
-}
-
 // Allocates one block, which a small backup can overwrite on a completely full device. A recovery
 // treats this chunk of epoch 0 as an absent one.
 void ReserveBackupBlock(BlobTable& table) {
@@ -50,6 +37,26 @@ pb::Response ListSegments(const LocalStore& store) {
 }
 
 }  // namespace
+
+Status PutBackupChunk(const StoreUsage& usage, bool is_full, BlobTable& table,
+                      const pb::BackupChunk& chunk) {
+  if (chunk.index() == 0) {
+    const uint64_t byte_count = chunk.chunk_count() * chunk.data().size();
+    // A command may wait for a backup, so a small one may use the space above the limits of repair.
+    const bool exceeds_limit =
+        is_full && byte_count > usage.capacity_bytes / kDeviceBytesPerBackupByte;
+    // One value is replaced atomically, and needs free space only if it grows.
+    const bool overwrites_backup = is_full && chunk.chunk_count() == 1;
+    // The header and the padding of a chunk take at most two blocks.
+    const bool fits = usage.used_bytes + byte_count + 2 * kBlockSize * chunk.chunk_count() <=
+                      usage.capacity_bytes;
+    if (exceeds_limit || (!overwrites_backup && !fits)) {
+      return absl::ResourceExhaustedError("the device is full");
+    }
+    if (!overwrites_backup) table.DeleteAllValues();
+  }
+  return table.PutValue(chunk.index(), chunk.SerializeAsString());
+}
 
 RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<void()> on_fenced)
     : node_(node), stores_(stores), on_fenced_(std::move(on_fenced)) {
@@ -220,7 +227,9 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   pb::RecoveryResponse& result = *response.mutable_recovery();
   Status status;
   if (request.has_put_backup_chunk()) {
-    status = PutBackupChunk(records.store, records.backup_table, request.put_backup_chunk());
+    status = PutBackupChunk(records.store.GetBlocks().GetUsage(),
+                            records.store.IsPastRepairLimit(RepairUrgency::kBackground),
+                            records.backup_table, request.put_backup_chunk());
   } else if (request.has_get_backup_chunk()) {
     const auto chunk = co_await records.backup_table.ReadValue(request.get_backup_chunk());
     // A damaged chunk counts as absent, because other stores have the backup too.

@@ -13,6 +13,11 @@
 
 namespace petal {
 
+// Stores `chunk` in `table`. A backup that does not fit is refused at its first chunk, which keeps
+// the earlier one. `is_full` means that the device is past the limit of background repair.
+Status PutBackupChunk(const StoreUsage& usage, bool is_full, BlobTable& table,
+                      const pb::BackupChunk& chunk);
+
 // Keeps on each store what a recovery of the global state needs: the records of the disks that have
 // a replica there, deletions, revocations, requests, past terms, the servers of all stores, and any
 // backup that the leader sends. See docs/metadata-recovery.md.
