@@ -1,10 +1,15 @@
-# store-6: `disk recover` refuses, or recovers only a part, while `status` asks for it (open)
+# store-6: `disk recover` refused, or recovered only a part, while `status` asked for it
 
 **Found by** an independent tester (a model) of the block store. 0.6.0 has it too.
 
-**Symptom.** A replica has lost leaves, and the other copy's server is dead. `status` reports `blocks_unavailable`, and advises `disk recover`. That answers "has a usable copy of every segment" until
-a segment is re-mirrored. Its first success covers only the re-mirrored segments, and reads of the others wait until it is repeated. No read was wrong.
+**Symptom.** A replica has lost leaves, and the other copy's server is dead. `status` reported `blocks_unavailable`, and advised `disk recover`. That answered "has a usable copy of every segment" until
+a segment was re-mirrored. Its first success covered only the re-mirrored segments, and reads of the others waited until it was repeated. No read was wrong.
 
-**Cause.** `DiskRecoverer::AdmitCommand` selects the unavailable segments, but `StatusReporter::GetSegmentHealth` reports too few copies as degraded before it considers the damage.
+**Cause.** The command selected the unavailable segments, but a segment with too few copies is degraded, whatever its damage.
 
-**Tried.** Nothing yet. **Test.** None.
+**Fix.** `DiskRecoverer::NeedsRecovery` also selects a segment whose damaged blocks wait for a device that is down. The command expels that device as before, and succeeds only when no such segment is left.
+Reporting those segments as unavailable was rejected: it would hide their single copy from `status`, and cancel the disk's snapshots.
+
+**Cost.** The offline replica is still dropped only after the re-mirroring. If that takes longer than the command waits, or no server can take the segment, the command fails and says so.
+
+**Tests.** `LastCopyTest.RecoveryGivesUpAnOfflineCopyBeforeItsExpulsion`, which fails without the fix, and the two tests after it.

@@ -1,5 +1,7 @@
 // No replica is discarded or overwritten while it may hold the last intact copy of a block.
 
+#include <gmock/gmock.h>
+
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -188,6 +190,43 @@ TEST_F(LastCopyTest, CopyOfAReplacedDeviceIsDroppedOnceItsLossIsAccepted) {
   ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+}
+
+TEST_F(LastCopyTest, RecoveryGivesUpAnOfflineCopyBeforeItsExpulsion) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_EQ(RunRequest(kReadFirstBlock, 6s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  ASSERT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).health(), "degraded");
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+  ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}));
+}
+
+TEST_F(LastCopyTest, RecoveryWithoutASecondServerFailsAndKeepsTheOfflineCopy) {
+  CorruptFirstBlock(*left_);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
+  ASSERT_EQ(RunRequest(kReadFirstBlock, 6s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'", 1min).status()),
+              ::testing::HasSubstr("only once it is re-mirrored"));
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Start();
+  }
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  CheckRestoration();
+}
+
+TEST_F(LastCopyTest, RecoveryIsRefusedBesideAnOfflineCopyThatNoBlockNeeds) {
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(6s);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  EXPECT_EQ(cluster_.CallAdmin("recover_disk", "name: 'disk'").status().code(),
+            StatusCode::kFailedPrecondition);
 }
 
 TEST_F(LastCopyTest, DamageToTheLastWriteOfAnIdleStoreIsNotTakenForATornWrite) {

@@ -9,6 +9,25 @@
 
 namespace petal {
 
+bool DiskRecoverer::NeedsRecovery(SegmentId id) const {
+  if (reporter_.GetSegmentHealth(id) == Health::kUnavailable) return true;
+  // Its health stays `degraded` until it is re-mirrored.
+  const auto damage = context_.damage.FindDamage(id);
+  const auto is_awaited = [&](const ReplicaEntry& entry) {
+    return !entry.IsInWriteSet() && monitor_.IsDown(entry.store);
+  };
+  return damage && !damage->is_lost &&
+         std::ranges::any_of(context_.state.FindSegment(id)->config.replicas, is_awaited);
+}
+
+std::set<uint32_t> DiskRecoverer::ListSegmentsToRecover(const DiskState& disk) const {
+  std::set<uint32_t> indexes;
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    if (NeedsRecovery({disk.record.id(), index})) indexes.insert(index);
+  }
+  return indexes;
+}
+
 bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const {
   const GlobalState& state = context_.state;
   const auto is_of_disk = [&](const AbsentReplicas::Key& key) {
@@ -17,7 +36,7 @@ bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency
   return std::ranges::any_of(state.absent_replicas.GetConflicts(), is_of_disk) &&
          !state.HasSeenKey(idempotency_key) &&
          !losses_.HasCommand(disk.record.id(), idempotency_key) &&
-         monitor_.CheckKnowsAllStores().ok() && reporter_.IsAvailable(disk);
+         monitor_.CheckKnowsAllStores().ok() && ListSegmentsToRecover(disk).empty();
 }
 
 Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
@@ -28,10 +47,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
   for (const std::string& server : given_up_servers)
     PETAL_RETURN_IF_ERROR(GetServer(context_.state, server).status());
   const DiskId id = disk.record.id();
-  std::set<uint32_t> indexes;
-  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-    if (reporter_.GetSegmentHealth({id, index}) == Health::kUnavailable) indexes.insert(index);
-  }
+  const std::set<uint32_t> indexes = ListSegmentsToRecover(disk);
   if (indexes.empty() && !HasLostParent(context_.state, disk)) {
     return absl::FailedPreconditionError(fmt::format(
         "disk \"{}\" has a usable copy of every segment; nothing was changed{}", disk.record.name(),
@@ -57,7 +73,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
 }
 
 Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempotency_key) {
-  if (disk.IsHandedOver() && reporter_.IsAvailable(disk)) return absl::OkStatus();
+  if (disk.IsHandedOver() && ListSegmentsToRecover(disk).empty()) return absl::OkStatus();
   const DiskId id = disk.record.id();
   PETAL_RETURN_IF_ERROR(CheckDescendantsDetached(context_.state, disk));
   if (!losses_.HasCommand(id, idempotency_key) ||
@@ -75,9 +91,8 @@ Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempoten
 }
 
 std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {
-  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+  for (const uint32_t index : ListSegmentsToRecover(disk)) {
     const SegmentId id{disk.record.id(), index};
-    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
     if (!losses_.CoversSegment(id)) {
       return fmt::format(
           "segment {} waits for a server that failed after this command started; start it, or run "
@@ -88,6 +103,12 @@ std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {
     if (std::ranges::all_of(context_.state.GetHomes(id), is_down)) {
       return "a segment has no server to continue on; add a server or cancel a drain, and run this "
              "command again";
+    }
+    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) {
+      return fmt::format(
+          "the damaged blocks of segment {} are given up only once it is re-mirrored; add a server "
+          "if none can take it, and run this command again",
+          index);
     }
   }
   return "the recovery has not finished; check `petal status`, and run this command again";

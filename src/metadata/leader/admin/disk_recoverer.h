@@ -19,7 +19,7 @@ class DiskRecoverer {
         feature_gate_(feature_gate),
         gateways_(gateways) {}
 
-  // Returns whether the command is new, and finds a conflict but no unavailable segment.
+  // Returns whether the command is new, and finds a conflict but no segment to recover.
   bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
@@ -31,6 +31,9 @@ class DiskRecoverer {
   Task<Status> ExpelLostHomes(std::string disk_name);
 
  private:
+  // Returns whether the segment is unavailable, or has damaged blocks that wait for a down store.
+  bool NeedsRecovery(SegmentId id) const;
+  std::set<uint32_t> ListSegmentsToRecover(const DiskState& disk) const;
   std::string DescribeWait(const DiskState& disk) const;
 
   LeaderContext& context_;
