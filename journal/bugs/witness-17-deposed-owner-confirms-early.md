@@ -1,13 +1,28 @@
-# witness-17: two old images serve if their deposed owner confirms before its watermark arrives (open)
+# witness-17: two old images served if their deposed owner confirmed before its watermark arrived
 
 **Found by** an independent tester (a model) of [witness-15's fix](witness-15-silent-owner-is-not-awaited.md). 0.6.0 has it too.
 
 **Symptom.** Both replicas return from images on rebooted machines while their owner is paused. A forced attachment waits, correctly. The leader changes, and the owner resumes within 0.4 s of the election.
 The disk then served old data, with health `ok`, in 5 of 9 runs.
 
-**Cause**, by reading. `AwaitsOwnerWitness` takes the former owner's `applied_epoch` for its testimony. That comes in a heartbeat, but the watermark comes in a `RELEASE`, which is repeated only after 100 ms if it found no leader.
+**Cause.** `AwaitsOwnerWitness` took the former owner's `applied_epoch` for its testimony. That comes in a heartbeat, but the watermark comes in a `RELEASE`, which is repeated only after 100 ms if it found no leader.
+The leader also ignores that `RELEASE` once the disk has changed its owner again, so a restart of the new gateway had the same effect without an election.
 
-**Tried.** The seal was abandoned if a watermark above its requirement had arrived during its wait for the lease. The scenario still read old data, probably because the lease has ended by then, so that was dropped.
-Left to try: the leader awaits the report itself, or the gateway confirms that epoch only after its report is committed.
+**Fix.** The seal asks the former owner for its watermark, with the request that `metadata recover` uses, and the answer is the only testimony. It cannot be early or incomplete:
 
-**Test.** The expected failure `WitnessLimitTest.KnownBugDeposedOwnerConfirmsBeforeItsWatermarkArrives`. It depends on the time of the resumption: 17 of 62 delays up to 3 s show the bug.
+- The update that deposes the gateway precedes the request on the same connection, so the gateway acknowledges nothing afterwards.
+- A gateway lists a disk until a leader has committed its watermarks, and the seal takes the higher of the answer and the state.
+- A gateway that has neither has acknowledged nothing in that generation.
+
+Only the leader changes, so older gateways are covered.
+
+**What failed.** A first attempt abandoned the seal if a higher watermark had arrived during its wait for the lease. The scenario still read old data.
+
+**Rejected.** Awaiting the committed `RELEASE`: a gateway that never saw its generation sends none, and one that is ignored is not repeated, so intact replicas would wait beside a connected owner.
+Sealing the former owner: it gives no watermark once it has regained the disk.
+
+**Cost.** One round trip for each attempt at a takeover of two rebooted replicas, unless the owner's final watermark is committed.
+
+**Tests.** `DeposedOwnerTest.RevealsTwoImages` has 40 delays of the resumption, of which 7 failed without the fix. The tester's script on real processes showed old data in 2 of 6 runs without it, and in none of 9 with it.
+`OwnerRevealsTwoImagesAfterItsSuccessorHasRestarted` has the second trigger.
+The three tests with `ConfirmsRebootedReplicas` in their names are controls.

@@ -37,6 +37,8 @@ struct SealEvidence {
   std::vector<ReplicaReport> excluded_reports;
   // Set if the owner has been sealed too.
   std::optional<Version> owner_watermark;
+  // Set if a deposed owner has answered. It has acknowledged no later write, and repeats none.
+  std::optional<Version> former_owner_watermark;
 };
 
 // What a replica must hold to be current.

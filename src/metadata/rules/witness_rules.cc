@@ -21,7 +21,8 @@ struct Witness {
 };
 
 Version FindHighestWatermark(const SegmentFacts& facts, const SealEvidence& evidence) {
-  Version watermark = facts.segment.GetWatermark();
+  Version watermark =
+      std::max(facts.segment.GetWatermark(), evidence.former_owner_watermark.value_or(Version()));
   for (const ReplicaReport& report : evidence.reports)
     watermark = std::max(watermark, report.highest_watermark);
   return watermark;
@@ -114,6 +115,7 @@ bool MayLackGeneration(const SegmentFacts& facts) {
 
 // A recorded watermark that no replica has been shown is that of a sealed or deposed owner.
 bool HasOwnerTestified(const SegmentFacts& facts, const SealEvidence& evidence) {
+  if (evidence.former_owner_watermark) return true;
   return facts.segment.watermark != 0 &&
          std::ranges::all_of(evidence.reports, [&](const ReplicaReport& report) {
            return report.highest_watermark < facts.segment.GetWatermark();
@@ -186,7 +188,7 @@ bool HasDamagedTail(const SegmentFacts& facts, const SealEvidence& evidence) {
 std::optional<Requirement> ExcludeDamagedTails(const SegmentFacts& facts, SealEvidence& evidence) {
   const SegmentConfig& config = facts.segment.config;
   const Version watermark = FindHighestWatermark(facts, evidence);
-  SealEvidence intact;
+  SealEvidence intact{.former_owner_watermark = evidence.former_owner_watermark};
   std::vector<Witness> damaged;
   for (const ReplicaReport& report : evidence.reports) {
     if (!HasOnlyDamagedCopy(evidence, watermark, report)) {

@@ -63,6 +63,12 @@ class WitnessLimitTest : public RecoveryScenario {
     }
   }
 
+  void RebootReplicasBesideASilentOwner() {
+    GetGateway(0).Pause();
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  }
+
   // Returns whether gateway-0 reads the first write after a recovery beside a stopped gateway that
   // has registered only while storage-1 was down, and after the image of storage-0.
   bool ReadsFirstWriteAfterRecovery(bool restores_image, bool reboots_gateways = true) {
@@ -141,18 +147,76 @@ TEST_F(WitnessLimitTest, ImmediateTakeoverWaitsForAnOwnerThatHasJustPaused) {
   EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
-TEST_F(WitnessLimitTest, KnownBugDeposedOwnerConfirmsBeforeItsWatermarkArrives) {
-  const std::vector<uint8_t> first_block = ReadFirstBlock(0);
-  ASSERT_FALSE(first_block.empty());
+// The leader ignores the release of an owner that is not the disk's previous one. With an attached
+// snapshot, the gateway also keeps its session, and so sends no other report.
+TEST_F(WitnessLimitTest, OwnerRevealsTwoImagesAfterItsSuccessorHasRestarted) {
+  ASSERT_OK(CreateSnapshot("first"));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
   RestoreImagesBesideASilentOwner();
+  // A renewal of its lease would show the watermark to the replicas.
+  network_.Partition({"gateway-0"}, {"storage-0", "storage-1"});
   ForceTakeover().IgnoreError();
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
-  // The owner's first report must find no leader, and its heartbeat a new one.
-  simulation_.RunFor(325ms);
+  GetGateway(1).Kill();
+  GetGateway(1).Start();
+  simulation_.RunFor(1s);
   GetGateway(0).GetProcess().Resume();
-  const bool reads_old_data = ReadFirstBlock(1) == first_block;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_old_data), "reads_old_data");
+  ASSERT_EQ(GetGateway(1).ListDisks().size(), 1);
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
+TEST_F(WitnessLimitTest, OwnerConfirmsRebootedReplicasAfterItsSuccessorHasRestarted) {
+  ASSERT_OK(CreateSnapshot("first"));
+  RebootReplicasBesideASilentOwner();
+  ForceTakeover().IgnoreError();
+  GetGateway(1).Kill();
+  GetGateway(1).Start();
+  simulation_.RunFor(1s);
+  GetGateway(0).GetProcess().Resume();
+  ASSERT_OK(ReadDisk(/*gateway_index=*/1));
+}
+
+TEST_F(WitnessLimitTest, OwnerThatNeverSawItsGenerationConfirmsRebootedReplicas) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  GetGateway(1).Pause();
+  network_.Isolate("gateway-1");
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1'", 1s).IgnoreError();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0' force: true").IgnoreError();
+  ASSERT_TRUE(ReadFirstBlock(0).empty());
+  network_.ResetConnections("gateway-1");
+  network_.Heal();
+  GetGateway(1).GetProcess().Resume();
+  ASSERT_OK(ReadDisk());
+}
+
+// The parameter is the delay in milliseconds from a restart of the metadata servers to the
+// resumption of the owner. Its first release may find no leader, and its heartbeat a new one.
+class DeposedOwnerTest : public WitnessLimitTest, public ::testing::WithParamInterface<int> {
+ protected:
+  void ResumeDeposedOwnerDuringElection() {
+    ForceTakeover().IgnoreError();
+    StopMetadata();
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+    simulation_.RunFor(GetParam() * 1ms);
+    GetGateway(0).GetProcess().Resume();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Delays, DeposedOwnerTest, ::testing::Range(0, 3000, 75));
+
+TEST_P(DeposedOwnerTest, RevealsTwoImages) {
+  RestoreImagesBesideASilentOwner();
+  ResumeDeposedOwnerDuringElection();
+  ASSERT_EQ(GetGateway(1).ListDisks().size(), 1);
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
+TEST_P(DeposedOwnerTest, ConfirmsRebootedReplicas) {
+  RebootReplicasBesideASilentOwner();
+  ResumeDeposedOwnerDuringElection();
+  ASSERT_OK(ReadDisk(/*gateway_index=*/1));
 }
 
 TEST_F(WitnessLimitTest, StatusNamesTheMissingOwnerDuringEveryRetry) {

@@ -11,8 +11,7 @@ namespace {
 
 // Returns whether several replicas may be old images, and their last owner can tell. After a power
 // loss of the whole site they must serve without it, but the leader's host has then rebooted too.
-bool AwaitsOwnerWitness(const LeaderContext& context, GatewaySessions& gateways, SegmentId id,
-                        const SegmentFacts& facts) {
+bool AwaitsOwnerWitness(const LeaderContext& context, SegmentId id, const SegmentFacts& facts) {
   if (!facts.segment.config.has_owner || context.change_witness == nullptr) return false;
   int unproven_count = 0;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
@@ -23,13 +22,7 @@ bool AwaitsOwnerWitness(const LeaderContext& context, GatewaySessions& gateways,
   if (unproven_count < 2) return false;
   const pb::GatewayRecord* owner = context.state.FindSegmentOwner(id);
   // A library client does not return.
-  if (owner == nullptr || owner->uri_template().empty()) return false;
-  // A silent gateway counts as connected for a while. The present owner must answer the seal, and a
-  // former one must confirm the update that has deposed it.
-  if (!facts.ChangesGeneration() || !gateways.IsConnected(owner->name(), id.disk)) return true;
-  const GatewaySession& session = *gateways.FindSession(owner->name(), id.disk);
-  return session.applied_epoch <
-         std::min(session.sent_epoch, context.state.disks.at(id.disk).record.epoch());
+  return owner != nullptr && !owner->uri_template().empty();
 }
 
 }  // namespace
@@ -113,7 +106,7 @@ std::optional<SegmentFacts> RuleRunner::GetFacts(SegmentId id) const {
                              segment_state->second.owner_epoch == segment->config.epoch};
   for (const ReplicaEntry& entry : segment->config.replicas) AddStore(id, entry.store, facts);
   for (const StoreId home : facts.homes) AddStore(id, home, facts);
-  facts.awaits_owner_witness = AwaitsOwnerWitness(context_, gateways_, id, facts);
+  facts.awaits_owner_witness = AwaitsOwnerWitness(context_, id, facts);
   return facts;
 }
 

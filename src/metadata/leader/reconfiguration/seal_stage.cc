@@ -29,6 +29,18 @@ std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get
   return groups;
 }
 
+// Returns Version() unless `owned` lists the segment in the generation of the attempt's config.
+Version FindOwnedWatermark(const pb::OwnedSegments& owned, const SealAttempt& attempt) {
+  for (const pb::OwnedSegments::Segment& entry : owned.segments()) {
+    const Version watermark = Decode(entry.watermark());
+    if (Decode(entry.id()) == attempt.id &&
+        watermark.generation == attempt.facts.segment.config.generation) {
+      return watermark;
+    }
+  }
+  return Version();
+}
+
 }  // namespace
 
 Task<> SealStage::SealReplicas(SealAttempt& attempt, std::vector<StoreId> unsealed) {
@@ -110,10 +122,53 @@ Task<> SealStage::SealOwner(SealAttempt& attempt) {
   attempt.evidence.owner_watermark = watermark;
 }
 
+GatewaySession* SealStage::FindFormerOwner(const SealAttempt& attempt) {
+  const SegmentRecord* segment = context_.state.FindSegment(attempt.id);
+  if (segment == nullptr || !attempt.facts.ChangesGeneration() ||
+      segment->config.generation != attempt.facts.segment.config.generation) {
+    return nullptr;
+  }
+  const pb::GatewayRecord* owner = context_.state.FindSegmentOwner(attempt.id);
+  if (owner == nullptr || !parts_.gateways.IsConnected(owner->name(), attempt.id.disk))
+    return nullptr;
+  return parts_.gateways.FindSession(owner->name(), attempt.id.disk);
+}
+
+void SealStage::CallFormerOwner(GatewaySession& session, std::vector<OwnerCall> calls) {
+  const DiskId disk = calls.front().attempt->id.disk;
+  // The gateway applies the update that deposes it first, so its watermarks cannot rise afterwards.
+  parts_.gateways.FlushUpdate(session, context_.state.disks.at(disk).record.epoch());
+  pb::Request request;
+  request.mutable_list_owned_segments()->set_first_disk(disk);
+  request.mutable_list_owned_segments()->set_max_segment_count(1);
+  session.channel->Call(request, kOwnerTimeout,
+                        [calls = std::move(calls)](const CallResult& result) {
+                          for (const OwnerCall& call : calls) {
+                            call.on_done(result.ok() ? std::optional(FindOwnedWatermark(
+                                                           result->owned_segments(), *call.attempt))
+                                                     : std::nullopt);
+                          }
+                        });
+}
+
+Task<> SealStage::QueryFormerOwner(SealAttempt& attempt) {
+  if (attempt.evidence.reports.empty()) co_return;
+  Future<std::optional<Version>> answered(context_.node.loop);
+  former_owner_queries_.push_back({&attempt, answered.GetSetter()});
+  ScheduleFlush();
+  const std::optional<Version> watermark = co_await answered;
+  rules_.UpdateStores(attempt.id, attempt.facts);
+  const SegmentRecord* segment = context_.state.FindSegment(attempt.id);
+  if (!watermark || segment == nullptr) co_return;
+  // A gateway stops listing a disk only after a leader has committed its watermarks.
+  attempt.evidence.former_owner_watermark = std::max(*watermark, segment->GetWatermark());
+}
+
 void SealStage::ScheduleFlush() {
   flush_timer_.StartIfIdle(Duration::zero(), [this] {
     FlushReplicaSeals();
     FlushOwnerSeals();
+    FlushFormerOwnerQueries();
   });
 }
 
@@ -149,6 +204,20 @@ void SealStage::FlushOwnerSeals() {
   for (std::vector<OwnerCall>& calls : GroupCalls(std::exchange(owner_seals_, {}), get_key)) {
     if (GatewaySession* session = FindOwner(*calls.front().attempt)) {
       CallOwner(*session, std::move(calls));
+    } else {
+      for (const OwnerCall& call : calls) call.on_done(std::nullopt);
+    }
+  }
+}
+
+void SealStage::FlushFormerOwnerQueries() {
+  const auto get_key = [this](const OwnerCall& call) {
+    return std::pair(FindFormerOwner(*call.attempt), call.attempt->id.disk);
+  };
+  for (std::vector<OwnerCall>& calls :
+       GroupCalls(std::exchange(former_owner_queries_, {}), get_key)) {
+    if (GatewaySession* session = FindFormerOwner(*calls.front().attempt)) {
+      CallFormerOwner(*session, std::move(calls));
     } else {
       for (const OwnerCall& call : calls) call.on_done(std::nullopt);
     }

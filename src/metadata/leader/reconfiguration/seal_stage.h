@@ -18,6 +18,8 @@ class SealStage {
   // Omits the stores of `unsealed` that cannot be reached.
   Task<> SealReplicas(SealAttempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(SealAttempt& attempt);
+  // Sets `former_owner_watermark` if the deposed owner of the attempt's config answers.
+  Task<> QueryFormerOwner(SealAttempt& attempt);
 
  private:
   // `attempt` waits for `on_done`.
@@ -30,9 +32,14 @@ class SealStage {
   // Null unless the owner of the attempt's config has a session.
   GatewaySession* FindOwner(const SealAttempt& attempt);
   void CallOwner(GatewaySession& session, std::vector<OwnerCall> calls);
+  // Null unless the owner of the attempt's config is deposed and connected.
+  GatewaySession* FindFormerOwner(const SealAttempt& attempt);
+  // All `calls` concern one disk.
+  void CallFormerOwner(GatewaySession& session, std::vector<OwnerCall> calls);
   void ScheduleFlush();
   void FlushReplicaSeals();
   void FlushOwnerSeals();
+  void FlushFormerOwnerQueries();
 
   const LeaderParts parts_;
   LeaderContext& context_ = parts_.context;
@@ -40,6 +47,7 @@ class SealStage {
   const RuleRunner& rules_;
   std::vector<ReplicaCall> replica_seals_;
   std::vector<OwnerCall> owner_seals_;
+  std::vector<OwnerCall> former_owner_queries_;
   Timer flush_timer_{context_.node.loop};
 };
 

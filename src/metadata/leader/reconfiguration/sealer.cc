@@ -114,7 +114,8 @@ Task<bool> Sealer::CommitConfig(const SealAttempt& attempt, SegmentConfig config
 }
 
 void Sealer::RecordWatermark(const SealAttempt& attempt) {
-  Version watermark = attempt.evidence.owner_watermark.value_or(Version());
+  Version watermark = std::max(attempt.evidence.owner_watermark.value_or(Version()),
+                               attempt.evidence.former_owner_watermark.value_or(Version()));
   for (const ReplicaReport& report : attempt.evidence.reports) {
     watermark = std::max(watermark, report.highest_watermark);
   }
@@ -265,6 +266,9 @@ Task<std::optional<Requirement>> Sealer::CollectWitnesses(SealAttempt& attempt) 
     if (!facts.ChangesGeneration() &&
         (!requirement || !requirement->is_continuous || HasDamagedTail(facts, evidence))) {
       co_await seal_stage_.SealOwner(attempt);
+      requirement = FindRequirement(facts, evidence);
+    } else if (facts.awaits_owner_witness && (!requirement || HasDamagedTail(facts, evidence))) {
+      co_await seal_stage_.QueryFormerOwner(attempt);
       requirement = FindRequirement(facts, evidence);
     }
     attempt.lacks_witness = !requirement && WouldTrustSuffice(facts, evidence);
