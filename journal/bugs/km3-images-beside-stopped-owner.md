@@ -8,7 +8,7 @@ with `--force`, and it reads old data.
 **Cause.** `CombineWitnesses` accepts two unproven replicas on different servers.
 
 **Fix.** An independent tester (a model) accepted the argument below only in part. It holds only for a power loss of the whole site, and the leader can recognize the other cases:
-its host remembers the first epoch since its boot. If that precedes the replicas' previous start, the site has not lost power. Two unproven replicas then wait
+its host remembers the first epoch since its boot. If that precedes the previous start of [either replica](witness-18-one-entry-ends-the-wait-for-the-owner.md), the site has not lost power. Two unproven replicas then wait
 for their last owner to [answer](witness-15-silent-owner-is-not-awaited.md) or register again, or for `server trust`. A library client is not awaited, and neither is an owner whose watermark a failed seal has recorded.
 
 **What failed.** Without that last exception, `RevealedRollbackOutlivesTheOwnerAndTheLeader` waited for an owner that had already testified.
@@ -16,7 +16,7 @@ for their last owner to [answer](witness-15-silent-owner-is-not-awaited.md) or r
 **Cost.** If both servers of a segment lose power together with its gateway, while the leader's machine stays up, the disk waits for that gateway or for `server trust`, even after `disk attach --force`.
 So do its snapshots and clones. `status` names both remedies.
 
-**What remains.** The leader's machine has rebooted too, or ran 0.6.0 when the replicas last started. `WitnessLimitTest` runs the same steps with and without the images: the whole site loses power,
+**What remains.** The leader's machine has rebooted too, at any time since the previous start of both replicas, or ran 0.6.0 at those starts. `WitnessLimitTest` runs the same steps with and without the images: the whole site loses power,
 every server returns, and the gateway does not. The images are the devices as they were at the last write that the global state can know of, so the running nodes hold the same data in both runs.
 Only the stopped gateway differs. [The promises](../../docs/promises.md#old-images) say that the run without images serves without an operator, so a wait would break that case. It would
 also gain nothing once the gateway's machine has rebooted.

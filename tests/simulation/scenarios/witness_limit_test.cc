@@ -13,7 +13,8 @@ namespace {
 
 class WitnessLimitTest : public RecoveryScenario {
  protected:
-  WitnessLimitTest() : RecoveryScenario({.storage_count = 2}, /*slot_count=*/2) {}
+  explicit WitnessLimitTest(const ClusterConfig& config = {.storage_count = 2}, int slot_count = 2)
+      : RecoveryScenario(config, slot_count) {}
 
   // Bypasses the History, which would fail the test for old data. Returns no bytes if the read
   // fails or waits.
@@ -51,16 +52,22 @@ class WitnessLimitTest : public RecoveryScenario {
     return !first_block.empty() && ReadFirstBlock(1) == first_block;
   }
 
-  // Both storage servers return from images, just after gateway-0 has paused.
-  void RestoreImagesBesideASilentOwner() {
-    const std::array images = {GetStorage(0).SaveImage(), GetStorage(1).SaveImage()};
-    EXPECT_TRUE(WriteDisk().ok());
+  // Both `nodes` return from images that lack `write`, just after gateway-0 has paused.
+  void RestoreImagesBesideASilentOwner(const std::array<StorageNode*, 2>& nodes,
+                                       const DiskRequest& write) {
+    const std::array images = {nodes[0]->SaveImage(), nodes[1]->SaveImage()};
+    EXPECT_TRUE(cluster_.RunRequest(GetGateway(0), "disk", write).ok());
     GetGateway(0).Pause();
     for (size_t index = 0; index < images.size(); ++index) {
-      GetStorage(index).PowerOff();
-      GetStorage(index).RestoreImage(images[index]);
-      GetStorage(index).Start();
+      nodes[index]->PowerOff();
+      nodes[index]->RestoreImage(images[index]);
+      nodes[index]->Start();
     }
+  }
+
+  void RestoreImagesBesideASilentOwner() {
+    RestoreImagesBesideASilentOwner({&GetStorage(0), &GetStorage(1)},
+                                    {RequestKind::kWrite, 0, kDiskSize});
   }
 
   void RebootReplicasBesideASilentOwner() {
@@ -217,6 +224,50 @@ TEST_P(DeposedOwnerTest, ConfirmsRebootedReplicas) {
   RebootReplicasBesideASilentOwner();
   ResumeDeposedOwnerDuringElection();
   ASSERT_OK(ReadDisk(/*gateway_index=*/1));
+}
+
+TEST_F(WitnessLimitTest, TwoImagesWaitIfOneServerHasStartedSinceTheLeadersBoot) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000"));
+  GetStorage(0).Kill();
+  GetStorage(0).Start();
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  RestoreImagesBesideASilentOwner();
+  ForceTakeover().IgnoreError();
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
+class RetiredSubstituteTest : public WitnessLimitTest {
+ protected:
+  RetiredSubstituteTest()
+      : WitnessLimitTest({.storage_count = 4,
+                          .cluster = {.default_copy_count = 3},
+                          .storage = {.repair_batch_records = 1}},
+                         /*slot_count=*/4) {}
+};
+
+// The entry of such a substitute has incarnation 0.
+TEST_F(RetiredSubstituteTest, TwoImagesWaitForTheOwner) {
+  const DiskRequest write{RequestKind::kWrite};
+  const std::vector<StorageNode*> homes = ListReplicas("current");
+  ASSERT_EQ(homes.size(), 3);
+  homes[1]->Kill();
+  homes[2]->Kill();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", write));
+  const std::vector<StorageNode*> substitutes = ListReplicas("syncing");
+  ASSERT_EQ(substitutes.size(), 1);
+  substitutes[0]->Kill();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", write));
+  homes[1]->Start();
+  for (int step = 0; step < 1000 && ListReplicas("syncing").empty(); ++step)
+    simulation_.RunFor(1ms);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", write));
+  ASSERT_THAT(ListReplicas("offline"), ::testing::Contains(substitutes[0]));
+  RestoreImagesBesideASilentOwner({homes[0], homes[1]}, write);
+  ForceTakeover().IgnoreError();
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
 TEST_F(WitnessLimitTest, StatusNamesTheMissingOwnerDuringEveryRetry) {

@@ -14,12 +14,15 @@ namespace {
 bool AwaitsOwnerWitness(const LeaderContext& context, SegmentId id, const SegmentFacts& facts) {
   if (!facts.segment.config.has_owner || context.change_witness == nullptr) return false;
   int unproven_count = 0;
+  bool has_outlasted_a_store = false;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    if (facts.GetStore(entry.store).IsIntactSince(entry.incarnation)) continue;
-    if (!context.change_witness->HasRunSince(entry.incarnation)) return false;
+    // An entry with incarnation 0 names no start of its store, and is no witness.
+    if (entry.incarnation == 0 || facts.GetStore(entry.store).IsIntactSince(entry.incarnation))
+      continue;
+    has_outlasted_a_store |= context.change_witness->HasRunSince(entry.incarnation);
     ++unproven_count;
   }
-  if (unproven_count < 2) return false;
+  if (unproven_count < 2 || !has_outlasted_a_store) return false;
   const pb::GatewayRecord* owner = context.state.FindSegmentOwner(id);
   // A library client does not return.
   return owner != nullptr && !owner->uri_template().empty();
