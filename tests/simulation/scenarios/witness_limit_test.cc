@@ -117,12 +117,53 @@ class WitnessLimitTest : public RecoveryScenario {
     SimulatedProcess process(simulation_, "new-gateway");
     Client& client = StartNewGateway(process);
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'new-gateway'"));
-    const std::vector<uint8_t> data(kBlockSize, 1);
-    bool is_written = false;
-    client.FindDisk("disk")->Write(0, data,
-                                   [&](const Status& status) { is_written = status.ok(); });
-    EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+    WriteFirstBlock(*client.FindDisk("disk"));
     process.Crash(CrashKind::kKill);
+  }
+
+  // Bypasses the History, and returns the written bytes.
+  std::vector<uint8_t> WriteFirstBlock(Disk& disk) {
+    std::vector<uint8_t> data(kBlockSize, 1);
+    bool is_written = false;
+    disk.Write(0, data, [&](const Status& status) { is_written = status.ok(); });
+    EXPECT_TRUE(simulation_.RunUntil([&] { return is_written; }, 30s));
+    return data;
+  }
+
+  // storage-0 and the machine of gateway-0 are lost. Returns whether gateway-0 reads the first
+  // write once an operator has trusted the rebooted storage-1.
+  bool ReadsFirstWriteAfterTrust(bool restores_image) {
+    const std::vector<uint8_t> first_block = ReadFirstBlock(0);
+    const StorageNode::Image image = GetStorage(1).SaveImage();
+    if (restores_image) WriteFirstBlock(*GetGateway(0).ListDisks().front());
+    GetGateway(0).PowerOff();
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
+    if (restores_image) GetStorage(1).RestoreImage(image);
+    GetStorage(1).Start();
+    GetGateway(0).Start();
+    simulation_.RunFor(10s);
+    EXPECT_TRUE(ReadFirstBlock(0).empty());
+    TrustServer(GetStorage(1)).IgnoreError();
+    return !first_block.empty() && ReadFirstBlock(0) == first_block;
+  }
+
+  // gateway-0 and the only current replica are cut off, and an operator recovers the disk from the
+  // other one. Returns whether gateway-1 then reads what gateway-0 has written after that recovery.
+  bool KeepsWriteAfterWrongStopClaim() {
+    GetStorage(1).Kill();
+    EXPECT_TRUE(WriteDisk().ok());
+    cluster_.SplitNetwork({&GetGateway(0), &GetStorage(0)});
+    GetStorage(1).Start();
+    simulation_.RunFor(10s);
+    cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'", 5s).IgnoreError();
+    EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+                ::testing::HasSubstr("--gateway-stopped"));
+    EXPECT_TRUE(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true").ok());
+    const std::vector<uint8_t> data = WriteFirstBlock(*GetGateway(0).ListDisks().front());
+    EXPECT_TRUE(ForceTakeover().ok());
+    const std::vector<uint8_t> block = ReadFirstBlock(1);
+    EXPECT_FALSE(block.empty());
+    return block == data;
   }
 };
 
@@ -298,6 +339,20 @@ TEST_F(WitnessLimitTest, TrustEndsTheWaitOfRebootedReplicas) {
   ASSERT_OK(cluster_.CallAdmin("trust_servers", "names: ['storage-0']"));
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(ReadDisk(/*gateway_index=*/1));
+}
+
+TEST_F(WitnessLimitTest, TrustOfARebootedServerEndsTheWait) {
+  EXPECT_TRUE(ReadsFirstWriteAfterTrust(/*restores_image=*/false));
+}
+
+TEST_F(WitnessLimitTest, KnownBugTrustedImageServesOldData) {
+  const bool has_old_data = ReadsFirstWriteAfterTrust(/*restores_image=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+}
+
+TEST_F(WitnessLimitTest, KnownBugRecoveryBesideARunningGatewayLosesItsWrite) {
+  const bool keeps_write = KeepsWriteAfterWrongStopClaim();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_write), "keeps_write");
 }
 
 TEST_F(WitnessLimitTest, RecoveryAfterARebootNeedsNoOption) {
