@@ -486,6 +486,37 @@ TEST_P(TwoServerProofTest, CopyOnAnotherMachineBypassesNoServerForALibraryClient
   command_.Crash(CrashKind::kKill);
 }
 
+// No gateway has registered when metadata-0 moves.
+class ProofWithoutGatewaysTest : public StateProofTest {
+ protected:
+  void SetUp() override {
+    for (GatewayNode& node : cluster_.GetGatewayNodes()) node.PowerOff();
+    simulation_.RunFor(10s);
+    ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'disk' size_bytes: 2097152"));
+    simulation_.RunFor(10s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, ProofWithoutGatewaysTest, ::testing::Values(2));
+
+TEST_P(ProofWithoutGatewaysTest, OriginalOfATrustedCopyWaitsForAWitness) {
+  const SimulatedPaxosStorage first_machine = MoveToAnotherMachine();
+  GetStorage(0).Kill();
+  simulation_.RunFor(3s);
+  ASSERT_OK(Trust("'metadata-0'"));
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).PowerOff();
+  ReturnToFirstMachine(first_machine);
+  EXPECT_FALSE(ListDisks().ok());
+  EXPECT_THAT(DescribeProblems(), AllOf(HasSubstr("storage-1"), Not(HasSubstr("a gateway"))));
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetMessage(ListDisks()), HasSubstr("metadata recover"));
+}
+
 class SoleMemberProofTest : public StateProofTest {
  protected:
   SoleMemberProofTest() : StateProofTest(/*metadata_count=*/1) {}

@@ -40,6 +40,15 @@ bool IsLibraryClient(const GlobalState& state, const std::string& name) {
   return gateway != state.gateways.end() && gateway->second.uri_template().empty();
 }
 
+// Omits library clients.
+std::vector<std::string> ListDaemonGateways(const GlobalState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, gateway] : state.gateways) {
+    if (!IsLibraryClient(state, name)) names.push_back(name);
+  }
+  return names;
+}
+
 // Returns the gateways that could have written `disk` in a lost history, and "" if it has no owner.
 std::vector<std::string> ListPossibleWriters(const GlobalState& state, const DiskState& disk) {
   std::vector<std::string> names = {disk.record.owner()};
@@ -188,18 +197,14 @@ bool StateProof::MayHaveForgottenChange(const pb::StoreRecord& store) const {
 }
 
 // With two storage servers, a copy that an operator has trusted may have informed only the missing
-// one, and the gateways that were connected to it.
+// one, and the gateways that were connected to it. This state need not list any of those.
 bool StateProof::NeedsGatewayWitness() const {
   const GlobalState& state = context_.state;
   if (CountWitnessServers(state) >= kMinRedundantWitnessCount) return false;
-  bool has_gateway = false;
-  for (const auto& [name, gateway] : state.gateways) {
-    if (IsLibraryClient(state, name)) continue;
-    if (IsWitness(gateways_.FindSession(name, /*disk=*/0)) || gateways_.HasInheritedHistory(name))
-      return false;
-    has_gateway = true;
-  }
-  return has_gateway;
+  return std::ranges::none_of(ListDaemonGateways(state), [&](const std::string& name) {
+    return IsWitness(gateways_.FindSession(name, /*disk=*/0)) ||
+           gateways_.HasInheritedHistory(name);
+  });
 }
 
 std::set<std::string> StateProof::ListMissingServers() const {
@@ -375,7 +380,8 @@ Problem StateProof::DescribeWait() const {
       alternatives.push_back(
           fmt::format("gateway {}, unless its {}", JoinNames(owners),
                       is_matched ? "machine has rebooted" : "process has exited"));
-    } else if (owners.empty() && is_matched && NeedsGatewayWitness()) {
+    } else if (owners.empty() && is_matched && NeedsGatewayWitness() &&
+               !ListDaemonGateways(context_.state).empty()) {
       alternatives.emplace_back("a gateway whose machine has not rebooted");
     }
   }
