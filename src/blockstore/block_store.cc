@@ -513,8 +513,7 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     PETAL_CHECK(is_applied);
     // Reads of a failed store still settle leaves.
     if (!log_.GetHealth().ok()) return;
-    log_.AppendRecord(record);
-    checkpointer_.Advance(record.size());
+    checkpointer_.Advance(record.size() + log_.AppendRecord(record));
     if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
     UpdateLogReservation();
     discarder_.HandleMutation();

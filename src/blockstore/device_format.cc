@@ -11,6 +11,8 @@
 namespace petal::blockstore {
 namespace {
 
+constexpr size_t kCommitLinksOffset = kLogPayloadOffset + kMaxTailSizeBeforeLinks;
+
 // The first 8 bytes of `bytes` hold the checksum of the rest.
 uint64_t StoreChecksum(uint64_t seed, MutableByteSpan bytes) {
   const uint64_t checksum = ComputeChecksum(seed, bytes.subspan(sizeof(uint64_t)));
@@ -58,8 +60,10 @@ std::optional<Superblock> DecodeSuperblock(ByteSpan block) {
 }
 
 void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
-                  MutableByteSpan block, CommitMode mode) {
+                  MutableByteSpan block, CommitMode mode, const OverflowLinks& overflow_links) {
   FillBlock(GetStructBytes(commit), log_tail, block);
+  if (log_tail.size() <= kMaxTailSizeBeforeLinks)
+    std::ranges::copy(GetStructBytes(overflow_links), &block[kCommitLinksOffset]);
   block.back() = static_cast<uint8_t>(mode);
   StoreChecksum(superblock.GetChecksumSeed(), block);
 }
@@ -67,6 +71,12 @@ void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan l
 std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block) {
   if (!HasValidChecksum(superblock.GetChecksumSeed(), block)) return std::nullopt;
   return LoadStruct<Commit>(block);
+}
+
+OverflowLinks GetOverflowLinks(ByteSpan commit_block) {
+  if (LoadStruct<Commit>(commit_block).end.position % kLogPayloadSize > kMaxTailSizeBeforeLinks)
+    return {};
+  return LoadStruct<OverflowLinks>(commit_block.subspan(kCommitLinksOffset));
 }
 
 uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,

@@ -23,7 +23,7 @@ inline constexpr uint32_t kMinFormatVersion = 1;
 inline constexpr uint32_t kFormatVersion = 2;
 // A store gets it with the first record or frame that needs it, which only kFeatureLevelV06 causes.
 inline constexpr uint32_t kFormatVersionV06 = 3;
-// Adds pairs of commit blocks. Only kFeatureLevelV07 causes it.
+// Adds pairs of commit blocks, and parity records. Only kFeatureLevelV07 causes it.
 inline constexpr uint32_t kFormatVersionV07 = 4;
 inline constexpr uint32_t kMaxFormatVersion = kFormatVersionV07;
 inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
@@ -181,6 +181,11 @@ enum class CommitMode : uint8_t {
   kPair
 };
 
+// A commit block repeats the links of the last overflow block before its CommitMode, unless the
+// log's tail is longer than this. Versions up to 0.6.0 leave zeros there, and ignore them.
+inline constexpr uint64_t kMaxTailSizeBeforeLinks =
+    kLogPayloadSize - sizeof(OverflowLinks) - sizeof(CommitMode);
+
 // Ends a batch. Its block also holds the bytes of the log that do not fill a log block yet.
 struct Commit {
   uint64_t checksum = 0;  // Of the rest of the block.
@@ -254,9 +259,12 @@ void EncodeSuperblock(const Superblock& superblock, MutableByteSpan block);
 std::optional<Superblock> DecodeSuperblock(ByteSpan block);
 
 void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
-                  MutableByteSpan block, CommitMode mode = CommitMode::kSingle);
+                  MutableByteSpan block, CommitMode mode = CommitMode::kSingle,
+                  const OverflowLinks& overflow_links = {});
 std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block);
 inline CommitMode GetCommitMode(ByteSpan block) { return CommitMode{block.back()}; }
+// Returns unused links if the commit block has none.
+OverflowLinks GetOverflowLinks(ByteSpan commit_block);
 
 // Returns the block's checksum.
 uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,

@@ -53,6 +53,7 @@ void Checkpointer::HandleReplicaDeletion(SegmentId segment) {
 
 void Checkpointer::StartCheckpoint() {
   checkpoint_.next_replay_start = log_.GetEnd();
+  log_.MarkCheckpointStart();
   checkpoint_.phase = CheckpointPhase::kFirstReplica;
   due_bytes_ = 0;
   BeginRecord(record_, RecordType::kSetProperties, {});
@@ -152,7 +153,7 @@ void Checkpointer::SaveReplacedBlocks() {
 }
 
 void Checkpointer::AppendImage() {
-  log_.AppendRecord(FinishRecord(record_));
+  due_bytes_ += kImageBytesPerRecordByte * log_.AppendRecord(FinishRecord(record_));
   due_bytes_ -= record_.size();
 }
 

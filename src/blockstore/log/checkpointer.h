@@ -13,7 +13,7 @@ inline constexpr uint64_t kMinIntervalsPerRing = 16;
 //
 // Mutations pay for it: each of their bytes appends kImageBytesPerRecordByte bytes of images. A
 // checkpoint therefore needs no timer or memory, and the log cannot outrun it. Its progress is in
-// the commit block, so a restart resumes it.
+// the commit block, so a restart resumes it. Parity records count as mutations.
 class Checkpointer {
  public:
   static constexpr int64_t kImageBytesPerRecordByte = 8;

@@ -118,6 +118,9 @@ bool FollowFrames(const RingImage& image, RecoveredStore& store) {
     }
     MarkCovered("blockstore.frame_recovered");
     for (const auto& [location, block] : blocks) store.frame_blocks[location] = block;
+    // The links of the commit block stay valid until a frame adds an overflow block.
+    if (!blocks.contains(next->commit.checkpoint.last_overflow_location))
+      next->overflow_links = store.last.overflow_links;
     store.last = *std::move(next);
   }
   return false;

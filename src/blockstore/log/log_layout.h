@@ -21,12 +21,17 @@ class LogLayout {
 
   explicit LogLayout(const Superblock& superblock = {}) : superblock_(superblock) {}
 
-  // Finds the overflow blocks of `commit` from the log position `begin` on. The result is
-  // unverified until ReadLog has checked those blocks. Fails as ReadLog does.
+  // Finds the overflow blocks of `commit` from `begin` on. Unless `links` are those of its last
+  // one, the result is unverified until ReadLog has checked that block. Fails as ReadLog does.
   static Task<StatusOr<LogLayout>> Load(DeviceIo io, Superblock superblock, Commit commit,
-                                        uint64_t begin);
+                                        OverflowLinks links, LogCursor begin);
 
-  Location GetLocation(uint64_t log_block_index) const;
+  // Returns nothing if the block lies in the ring.
+  std::optional<Location> FindOverflowLocation(uint64_t log_block_index) const;
+  Location GetLocation(uint64_t log_block_index) const {
+    return FindOverflowLocation(log_block_index)
+        .value_or(superblock_.GetLogLocation(log_block_index));
+  }
   // Of the block's parity group. Returns nothing if the store has no parity blocks.
   std::optional<Location> GetParityLocation(uint64_t log_block_index) const;
   // Of that group's spare block. Returns nothing if the store has none.
@@ -59,8 +64,11 @@ class LogLayout {
   bool FitsInRing(uint64_t log_block_index) const {
     return log_block_index - first_needed_index_ < superblock_.log_block_count;
   }
-  // Appends an overflow block, and returns the links for its header.
-  OverflowLinks AddOverflowBlock(uint64_t log_block_index, Location location);
+  void AddOverflowBlock(uint64_t log_block_index, Location location) {
+    overflow_blocks_.push_back({log_block_index, location});
+  }
+  // For the header of the last overflow block, and for commit blocks.
+  OverflowLinks GetLastOverflowLinks() const;
   // Frees the ring slots and overflow blocks that lie wholly before the log position `position`.
   void ReleaseBefore(uint64_t position, FreeSpaceMap& free_space);
   // The value for CheckpointState::last_overflow_location.
@@ -69,6 +77,10 @@ class LogLayout {
   }
 
  private:
+  // Returns the links in the header of `block` if its checksum matches. Fails as ReadLog does.
+  Task<StatusOr<OverflowLinks>> ReadVerifiedLinks(DeviceIo io, OverflowBlock block,
+                                                  LogCursor begin) const;
+
   Superblock superblock_;
   uint64_t first_needed_index_ = 0;
   std::vector<Location> parity_locations_;

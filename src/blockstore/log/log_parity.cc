@@ -6,42 +6,14 @@
 namespace petal::blockstore {
 namespace {
 
-// An unreadable block counts as zeros.
-Task<> ReadIntoParity(DeviceIo io, Location location, BlockBytes& parity) {
-  const BlockBuffer buffer(1);
-  const Status status = co_await io.Read(location, buffer.GetBlocks(0));
-  if (status.ok()) AddToParity(buffer.GetBlocks(0), parity);
-}
-
-// Returns the parity of the log blocks [`index`, `end_index`) of one stripe.
-Task<StripeParity> ComputeStripeParity(DeviceIo io, const LogLayout& layout, uint64_t index,
-                                       uint64_t end_index) {
-  StripeParity parity(layout.GetParityStride());
-  const BlockBuffer buffer(kParityGroupSize);
-  while (index < end_index) {
-    const Extent extent = layout.GetExtent(index, std::min(end_index - index, kParityGroupSize));
-    const Status status = co_await io.Read(extent.location, buffer.GetBlocks(0, extent.count));
-    for (uint32_t offset = 0; offset < extent.count; ++offset, ++index) {
-      BlockBytes& group_parity = parity[index % parity.size()];
-      if (status.ok()) {
-        AddToParity(buffer.GetBlocks(offset), group_parity);
-      } else {
-        co_await ReadIntoParity(io, extent.location + offset, group_parity);
-      }
-    }
-  }
-  co_return parity;
-}
-
 Task<std::optional<BlockBytes>> ReconstructFromParity(DeviceIo io, const LogLayout& layout,
-                                                      Location parity_location,
-                                                      uint64_t log_block_index, uint64_t chain) {
+                                                      BlockBytes parity, uint64_t log_block_index,
+                                                      uint64_t chain) {
   const uint64_t stride = layout.GetParityStride();
   const uint64_t stripe_start = layout.GetStripeStart(log_block_index);
   // The parity may cover any number of the later blocks, also those of a dropped batch. There is a
   // candidate for each number.
-  std::vector<BlockBytes> candidates(1);
-  co_await ReadIntoParity(io, parity_location, candidates.back());
+  std::vector<BlockBytes> candidates = {parity};
   for (uint64_t index = log_block_index + stride; layout.GetStripeStart(index) == stripe_start;
        index += stride) {
     candidates.push_back(candidates.back());
@@ -63,6 +35,31 @@ Task<std::optional<BlockBytes>> ReconstructFromParity(DeviceIo io, const LogLayo
 
 void AddToParity(ByteSpan block, BlockBytes& parity) {
   std::ranges::transform(parity, block, parity.begin(), std::bit_xor<uint8_t>());
+}
+
+Task<> ReadIntoParity(DeviceIo io, Location location, BlockBytes& parity) {
+  const BlockBuffer buffer(1);
+  const Status status = co_await io.Read(location, buffer.GetBlocks(0));
+  if (status.ok()) AddToParity(buffer.GetBlocks(0), parity);
+}
+
+Task<StripeParity> ComputeStripeParity(DeviceIo io, const LogLayout& layout, uint64_t index,
+                                       uint64_t end_index) {
+  StripeParity parity(layout.GetParityStride());
+  const BlockBuffer buffer(kParityGroupSize);
+  while (index < end_index) {
+    const Extent extent = layout.GetExtent(index, std::min(end_index - index, kParityGroupSize));
+    const Status status = co_await io.Read(extent.location, buffer.GetBlocks(0, extent.count));
+    for (uint32_t offset = 0; offset < extent.count; ++offset, ++index) {
+      BlockBytes& group_parity = parity[index % parity.size()];
+      if (status.ok()) {
+        AddToParity(buffer.GetBlocks(offset), group_parity);
+      } else {
+        co_await ReadIntoParity(io, extent.location + offset, group_parity);
+      }
+    }
+  }
+  co_return parity;
 }
 
 Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout,
@@ -92,14 +89,23 @@ Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout
 }
 
 Task<std::optional<BlockBytes>> ReconstructLogBlock(DeviceIo io, const LogLayout& layout,
-                                                    uint64_t log_block_index, uint64_t chain) {
+                                                    uint64_t log_block_index, uint64_t chain,
+                                                    std::vector<BlockBytes> recorded_parity) {
   const std::array locations = {layout.GetParityLocation(log_block_index),
                                 layout.GetSpareParityLocation(log_block_index)};
-  std::optional<BlockBytes> block;
+  std::vector<BlockBytes> terms = recorded_parity;
   for (const std::optional<Location>& location : locations) {
-    if (block.has_value() || !location.has_value()) continue;
-    block = co_await ReconstructFromParity(io, layout, *location, log_block_index, chain);
+    if (location.has_value()) co_await ReadIntoParity(io, *location, terms.emplace_back());
   }
+  // Any record may be that of a prefix, whose blocks it then removes from a later term.
+  std::vector<BlockBytes> parities = terms;
+  for (size_t i = 0; i < recorded_parity.size(); ++i) {
+    for (size_t j = i + 1; j < terms.size(); ++j)
+      AddToParity(recorded_parity[i], parities.emplace_back(terms[j]));
+  }
+  std::optional<BlockBytes> block;
+  for (size_t i = 0; i < parities.size() && !block.has_value(); ++i)
+    block = co_await ReconstructFromParity(io, layout, parities[i], log_block_index, chain);
   co_return block;
 }
 

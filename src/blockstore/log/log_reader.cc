@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/coverage.h"
+#include "blockstore/log/log_block_repairer.h"
 #include "blockstore/log/log_records.h"
 
 namespace petal::blockstore {
@@ -47,9 +48,10 @@ class LogParser {
   Status VisitRecords() {
     ByteSpan rest = bytes_;
     while (rest.size() >= sizeof(RecordHeader)) {
-      const uint32_t size = LoadStruct<RecordHeader>(rest).size;
+      const auto [size, type, flags, segment] = LoadStruct<RecordHeader>(rest);
       if (size > rest.size()) break;
-      if (size < sizeof(RecordHeader) || !visitor_(position_, rest.first(size))) {
+      const bool is_skipped = type == RecordType::kParity || type == RecordType::kPadding;
+      if (size < sizeof(RecordHeader) || !(is_skipped || visitor_(position_, rest.first(size)))) {
         return MakeDamageError(position_);
       }
       position_ += size;
@@ -72,14 +74,13 @@ class LogParser {
 };
 
 // Reads one block on its own, because the read of its chunk failed or the block was invalid.
-Task<Status> AddSuspectBlock(DeviceIo io, const LogLayout& layout, uint64_t index,
-                             LogParser& parser, BlockRepairs* repairs) {
+Task<Status> AddSuspectBlock(DeviceIo io, const LogLayout& layout, LogBlockRepairer& repairer,
+                             uint64_t index, LogParser& parser, BlockRepairs* repairs) {
   const BlockBuffer buffer(1);
   const Status status = co_await io.Read(layout.GetLocation(index), buffer.GetBlocks(0));
   if (status.ok() && parser.AddValidBlocks(buffer.GetBlocks(0)) == 1) co_return status;
   std::optional<BlockBytes> block;
-  if (repairs != nullptr)
-    block = co_await ReconstructLogBlock(io, layout, index, parser.GetChain());
+  if (repairs != nullptr) block = co_await repairer.ReconstructBlock(index, parser.GetChain());
   if (!block.has_value()) {
     co_return status.ok() ? MakeDamageError(parser.GetPosition())
                           : absl::UnavailableError("cannot read the log: " + GetMessage(status));
@@ -109,6 +110,7 @@ Task<Status> ReadLog(DeviceIo io, const LogLayout& layout, LogCursor begin, cons
   }
 
   LogParser parser(begin, visitor);
+  LogBlockRepairer repairer(io, layout, last);
   std::deque<Chunk> chunks;
   BlockBuffer spare_buffer;
   Status status;
@@ -128,7 +130,8 @@ Task<Status> ReadLog(DeviceIo io, const LogLayout& layout, LogCursor begin, cons
     const Status read_status = co_await chunk.result;
     uint64_t count = status.ok() && read_status.ok() ? parser.AddValidBlocks(chunk.blocks) : 0;
     for (; status.ok() && count < chunk.blocks.size() / kBlockSize; ++count) {
-      status = co_await AddSuspectBlock(io, layout, chunk.first_index + count, parser, repairs);
+      status = co_await AddSuspectBlock(io, layout, repairer, chunk.first_index + count, parser,
+                                        repairs);
     }
     if (status.ok()) status = parser.VisitRecords();
     spare_buffer = std::move(chunk.buffer);

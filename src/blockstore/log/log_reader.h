@@ -14,6 +14,8 @@ namespace petal::blockstore {
 struct CommitBlock {
   Commit commit;
   ByteVector log_tail;
+  // Those of the last overflow block. They may be unused.
+  OverflowLinks overflow_links = {};
 };
 
 // Receives a whole record and its log position. Returns false if the record is malformed.

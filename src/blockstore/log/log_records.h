@@ -34,8 +34,11 @@ enum class RecordType : uint16_t {
   kFreeOrphans = 25,      // LocationChanges.
   kReplacedImage = 26,    // ReplacedBlocks. It shares a batch with the replica's last kPagesImage.
   kReleaseReplaced = 27,  // The Version up to which the ReplacedBlocks are freed.
-  // Needs format version 4.
+  // Since format version 4.
   kReleaseLocations = 28,  // The ascending locations that leave the ReplacedBlocks, and are freed.
+  // These two change no state, and ReadLog skips them. See parity_records.h.
+  kParity = 29,   // A parity block. `segment` holds the index of its group's first log block.
+  kPadding = 30,  // Zeros.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.

@@ -22,6 +22,8 @@ LogWriter::LogWriter(EventLoop& loop, FlushMonitor& device, RecoveredStore& stor
       sealed_(store.last),
       commit_mode_(store.commit_mode),
       parity_writer_(layout_, store.log_parity, store.last.commit.end.position / kLogPayloadSize),
+      parity_records_(layout_, store.log_parity),
+      checkpoint_prefix_parity_(std::move(store.checkpoint_prefix_parity)),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
       retry_timer_(loop),
@@ -54,20 +56,43 @@ void LogWriter::OpenBatch() {
   InsertBatch(batches_.end());
 }
 
-void LogWriter::AppendRecord(ByteSpan record) {
-  Batch& batch = batches_.back();
-  batch.size += record.size();
-  pending_bytes_ += record.size();
-  LogCursor& end = open_commit_.end;
-  while (!record.empty()) {
-    const size_t size = std::min(record.size(), kLogPayloadSize - log_tail_.size());
-    AppendBytes(log_tail_, record.first(size));
-    record = record.subspan(size);
-    if (log_tail_.size() == kLogPayloadSize) AppendLogBlock();
-    end.position += size;
+void LogWriter::SetParityRecordsEnabled(bool is_enabled) {
+  parity_records_.SetEnabled(is_enabled && SupportsParityRecords());
+}
+
+uint64_t LogWriter::AppendRecord(ByteSpan record) {
+  if (!checkpoint_prefix_parity_.empty()) {
+    parity_records_.AddPrefix(open_commit_.checkpoint.next_replay_start.position / kLogPayloadSize,
+                              std::exchange(checkpoint_prefix_parity_, {}));
   }
+  AppendToLog(record);
+  const uint64_t record_end = GetEnd().position;
+  for (ByteVector due = TakeDueRecords(); !due.empty(); due = TakeDueRecords()) AppendToLog(due);
   required_batch_number_ = std::max(required_batch_number_, GetOpenBatchNumber());
   ScheduleSubmit();
+  return GetEnd().position - record_end;
+}
+
+ByteVector LogWriter::TakeDueRecords() {
+  ByteVector records = parity_records_.TakeRecords();
+  // A commit block may follow any record, and needs space for the links.
+  if (records.empty() && log_tail_.size() > kMaxTailSizeBeforeLinks &&
+      GetOverflowBlockCount() > 0 && SupportsParityRecords()) {
+    return MakePaddingRecord(kLogPayloadSize - log_tail_.size());
+  }
+  return records;
+}
+
+void LogWriter::AppendToLog(ByteSpan bytes) {
+  batches_.back().size += bytes.size();
+  pending_bytes_ += bytes.size();
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), kLogPayloadSize - log_tail_.size());
+    AppendBytes(log_tail_, bytes.first(size));
+    bytes = bytes.subspan(size);
+    if (log_tail_.size() == kLogPayloadSize) AppendLogBlock();
+    open_commit_.end.position += size;
+  }
 }
 
 void LogWriter::AppendLogBlock() {
@@ -78,7 +103,8 @@ void LogWriter::AppendLogBlock() {
     if (const std::optional<Location> location = allocate_overflow_block_()) {
       MarkCovered("blockstore.log_overflow");
       UpgradeFormat();
-      header.overflow_links = layout_.AddOverflowBlock(index, *location);
+      layout_.AddOverflowBlock(index, *location);
+      header.overflow_links = layout_.GetLastOverflowLinks();
     } else {
       MarkCovered("blockstore.log_exhausted");
       Fail(absl::ResourceExhaustedError(
@@ -90,6 +116,7 @@ void LogWriter::AppendLogBlock() {
   AddUnframedBlock(layout_.GetLocation(index), block);
   log_tail_.clear();
   parity_writer_.AddLogBlock(index, block);
+  parity_records_.AddLogBlock(index, block);
 }
 
 void LogWriter::UpgradeFormat(uint32_t version) {
@@ -144,6 +171,7 @@ void LogWriter::SealOpenBatch(bool names_frame_position) {
   sealed_.commit = open_commit_;
   if (names_frame_position) sealed_.commit.SetFramePosition(intent_log_.GetHeadPosition());
   sealed_.log_tail = log_tail_;
+  sealed_.overflow_links = layout_.GetLastOverflowLinks();
   sealed_size_ = batch.size;
   batch.next_frame_offset = intent_log_.GetHead();
   AddCommitBlock(batch);
@@ -174,7 +202,7 @@ void LogWriter::AddCommitBlock(Batch& batch) {
   const Location location = batch.commit.GetLocation(commit_mode_);
   for (Location i = 0; i < Commit::GetCopyCount(commit_mode_); ++i) {
     EncodeCommit(superblock_, batch.commit, sealed_.log_tail, batch.metadata.AddBlock(location + i),
-                 commit_mode_);
+                 commit_mode_, sealed_.overflow_links);
   }
 }
 

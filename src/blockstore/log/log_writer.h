@@ -10,6 +10,7 @@
 #include "blockstore/log/flush_monitor.h"
 #include "blockstore/log/intent_log.h"
 #include "blockstore/log/intent_policy.h"
+#include "blockstore/log/parity_records.h"
 #include "blockstore/log/parity_writer.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/write_buffer.h"
@@ -72,6 +73,12 @@ class LogWriter {
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
   ParityWriter& GetParityWriter() { return parity_writer_; }
+  // It has no effect before format version 4.
+  void SetParityRecordsEnabled(bool is_enabled);
+  // See ParityRecordWriter::GetMaxCycleOverhead.
+  uint64_t GetParityRecordOverhead() const {
+    return SupportsParityRecords() ? parity_records_.GetMaxCycleOverhead() : 0;
+  }
 
   uint32_t GetFormatVersion() const { return superblock_.version; }
   // Raises the superblocks to `version` with the open batch, unless they have reached it.
@@ -89,7 +96,12 @@ class LogWriter {
   }
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
-  void AppendRecord(ByteSpan record);
+  // Call before appending the first record of a checkpoint.
+  void MarkCheckpointStart() {
+    parity_records_.AddCheckpointStart(GetEnd().position / kLogPayloadSize);
+  }
+  // Returns the size of the kParity and kPadding records that it has appended after `record`.
+  uint64_t AppendRecord(ByteSpan record);
   // Blocks merge into one device write if they are consecutive among those with the same `is_cold`.
   void AddData(Location location, ByteSpan block, bool is_cold);
   // Returns the block that is still to be written to `location`; empty if there is none.
@@ -129,6 +141,10 @@ class LogWriter {
   void InsertConfirmation();
   // Adds the commit blocks of sealed_, and the parity that is due.
   void AddCommitBlock(Batch& batch);
+  bool SupportsParityRecords() const { return superblock_.version >= kFormatVersionV07; }
+  // Returns the kParity and kPadding records that must follow the end of the log.
+  ByteVector TakeDueRecords();
+  void AppendToLog(ByteSpan bytes);
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
   // Adds at most one, because a power loss may leave the blocks of a batch unreadable.
@@ -184,6 +200,9 @@ class LogWriter {
   HostCounter* host_counter_ = nullptr;
   ImageStart last_image_;
   ParityWriter parity_writer_;
+  ParityRecordWriter parity_records_;
+  // See RecoveredStore. It is empty from the first record on.
+  StripeParity checkpoint_prefix_parity_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;

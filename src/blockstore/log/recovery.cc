@@ -46,7 +46,8 @@ Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
       continue;
     }
     const ByteSpan tail = block.subspan(kLogPayloadOffset, commit->end.position % kLogPayloadSize);
-    slots[i] = StoredCommit{{*commit, ByteVector(tail.begin(), tail.end())}, mode};
+    slots[i] = StoredCommit{
+        {*commit, ByteVector(tail.begin(), tail.end()), GetOverflowLinks(block)}, mode};
   }
   co_return slots;
 }
@@ -89,7 +90,7 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
   };
   const LogCursor begin = last.commit.batch_begin;
   const StatusOr<LogLayout> layout =
-      co_await LogLayout::Load(io, superblock, last.commit, begin.position);
+      co_await LogLayout::Load(io, superblock, last.commit, last.overflow_links, begin);
   Status status = layout.status();
   if (status.ok()) status = co_await ReadLog(io, *layout, begin, last, visitor);
   // A read error is no sign of a torn write, so it drops no batch that may be acknowledged.
@@ -160,7 +161,7 @@ Task<Status> LoadLastCommit(DeviceIo io, bool may_drop_batch, RecoveredStore& st
   PETAL_CO_ASSIGN_OR_RETURN(const StoredCommit last,
                             co_await FindLastCommit(io, store.superblock, slots, may_drop_batch,
                                                     store.has_dropped_batch));
-  store.last = {last.commit, last.log_tail};
+  store.last = {last.commit, last.log_tail, last.overflow_links};
   store.commit_mode = last.mode;
   // A commit also writes parity of the batch before it.
   store.unconfirmed_parity_position = last.commit.batch_begin.position;
@@ -172,7 +173,7 @@ Task<Status> LoadLastCommit(DeviceIo io, bool may_drop_batch, RecoveredStore& st
   for (const StatusOr<StoredCommit>& copy : GetSlots(slots, last.commit.sequence, last.mode)) {
     if (!copy.ok() || copy->commit.checksum != last.commit.checksum) {
       EncodeCommit(store.superblock, last.commit, last.log_tail,
-                   store.missing_commit_copy[location], last.mode);
+                   store.missing_commit_copy[location], last.mode, last.overflow_links);
     }
     ++location;
   }
@@ -207,12 +208,15 @@ Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   Commit& commit = store.last.commit;
   commit.BeginNextBatch();
   commit.checkpoint.last_overflow_location = store.log_layout.GetLastOverflowLocation();
+  store.last.overflow_links = store.log_layout.GetLastOverflowLinks();
   const CommitMode mode = commit.ChooseMode(store.commit_mode, store.superblock.version);
   store.commit_mode = mode;
   const Location copy_count = Commit::GetCopyCount(mode);
   const BlockBuffer buffer(copy_count);
-  for (Location i = 0; i < copy_count; ++i)
-    EncodeCommit(store.superblock, commit, store.last.log_tail, buffer.GetBlocks(i), mode);
+  for (Location i = 0; i < copy_count; ++i) {
+    EncodeCommit(store.superblock, commit, store.last.log_tail, buffer.GetBlocks(i), mode,
+                 store.last.overflow_links);
+  }
   co_return co_await io.WriteDurably(commit.GetLocation(mode), buffer.GetBlocks(0, copy_count));
 }
 
@@ -257,10 +261,23 @@ Task<Status> UpgradeLogParity(DeviceIo io, RecoveredStore& store) {
   co_return co_await RewriteSuperblocks(io, store.superblock);
 }
 
+Task<> LoadCheckpointPrefixParity(DeviceIo io, RecoveredStore& store) {
+  const Commit& commit = store.last.commit;
+  const LogLayout& layout = store.log_layout;
+  const uint64_t begin_index = commit.checkpoint.replay_start.position / kLogPayloadSize;
+  const uint64_t end_index = commit.checkpoint.next_replay_start.position / kLogPayloadSize;
+  if (store.superblock.version < kFormatVersionV07 ||
+      commit.checkpoint.phase == CheckpointPhase::kIdle ||
+      layout.GetStripeStart(commit.end.position / kLogPayloadSize) >= begin_index) {
+    co_return;
+  }
+  store.checkpoint_prefix_parity = co_await ComputeStripeParity(io, layout, begin_index, end_index);
+}
+
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
-  StatusOr<LogLayout> layout = co_await LogLayout::Load(io, store.superblock, store.last.commit,
-                                                        checkpoint.replay_start.position);
+  StatusOr<LogLayout> layout = co_await LogLayout::Load(
+      io, store.superblock, store.last.commit, store.last.overflow_links, checkpoint.replay_start);
   if (!layout.ok()) co_return layout.status();
   store.log_layout = *std::move(layout);
   co_await LoadParityTable(io, store);
@@ -414,6 +431,7 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
                  GetMessage(parity_status));
     store.log_layout.SetParityLocations({});
   }
+  co_await LoadCheckpointPrefixParity(io, store);
   if (ReserveSpareParity(store)) co_return co_await RewriteSuperblocks(io, store.superblock);
   co_return absl::OkStatus();
 }

@@ -35,6 +35,9 @@ struct RecoveredStore {
   ParityTable parity_table;
   // Of the unfinished parity stripe.
   StripeParity log_parity;
+  // Empty unless the replay and an unfinished checkpoint both start in that stripe. It then covers
+  // the blocks between them, because the checkpoint's parity records may cover earlier ones too.
+  StripeParity checkpoint_prefix_parity;
   // The parity of the log from this position on may be outdated.
   uint64_t unconfirmed_parity_position = 0;
   // The blocks of Superblock::spare_parity_locations that are taken from `free_space`.

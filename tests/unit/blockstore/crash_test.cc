@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "blockstore/device_format.h"
 #include "simulation/checker/stored_leaves.h"
+#include "unit/blockstore/log_locations.h"
 #include "unit/blockstore/random_workload.h"
 
 namespace petal::blockstore {
@@ -135,6 +136,43 @@ TEST(CrashTest, PowerLossBesideADamagedCommitBlockLosesNothing) {
   for (const bool uses_intent_log : {false, true}) {
     RunSeeds(100, RunCommitDamageSeed, uses_intent_log);
     ExpectCovered({"torn_batch_dropped"});
+  }
+}
+
+void RunLogDamageSeed(RandomWorkload& workload) {
+  StoreHost& host = workload.GetHost();
+  Random& random = host.GetSimulation().GetRandom();
+  workload.UseCommitPairs();
+  for (int round = 0; round < 16 && !testing::Test::HasFailure(); ++round) {
+    workload.RunOperations(random.DrawBelow(random.DrawOneOf({4, 30, 400})));
+    workload.WaitDurable();
+    const std::vector<Location> locations = ListLogLocations(host);
+    const Location location = locations.empty() ? 0 : random.DrawElement(locations);
+    const auto read_block = [&] { return *host.GetDrive().CopyImage().at(location); };
+    const auto log_block = read_block();
+    if (random.DrawChance(0.5)) workload.RunOperations(random.DrawBelow(30));
+    host.Crash(CrashKind::kPowerLoss);
+    if (location != 0 && read_block() == log_block) {
+      const uint64_t offset = uint64_t{location} * kBlockSize;
+      const uint64_t size = random.DrawOneOf({kLogPayloadOffset, kBlockSize});
+      random.DrawChance(0.3) ? host.GetDrive().MakeUnreadable(offset)
+                             : host.GetDrive().FlipBit(offset + random.DrawBelow(size));
+    }
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+    workload.CheckRecovery();
+    // If the replay has skipped the damaged block, the next round would add a second one.
+    BlockStore& store = host.GetStore();
+    if (store.GetMetadataErrorCount() > 0) continue;
+    store.StartMetadataScrub();
+    ASSERT_TRUE(host.GetSimulation().RunUntil([&] { return !store.IsScrubbingMetadata(); }, 10s));
+  }
+}
+
+TEST(CrashTest, DamageToAnyLogBlockLosesNothing) {
+  using enum RandomWorkload::IndexMode;
+  for (const RandomWorkload::IndexMode index_mode : {kResident, kPaged}) {
+    RunSeeds(50, RunLogDamageSeed, /*uses_intent_log=*/index_mode == kResident, index_mode);
+    ExpectCovered({"log_overflow", "parity_record_used"});
   }
 }
 

@@ -1,10 +1,9 @@
 // The space that the index and the change logs take, and their compaction.
 
-#include <gtest/gtest-spi.h>
-
 #include <map>
 
 #include "blockstore/device_format.h"
+#include "unit/blockstore/log_locations.h"
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -65,25 +64,21 @@ TEST_F(MetadataSpaceTest, DeviceFullOfSparseDataAcceptsOverwritesAndTrims) {
   EXPECT_EQ(GetUsage().used_bytes, 0);
 }
 
-TEST_F(MetadataSpaceTest, KnownBugDamagedStartOfAnOverflowingLogFailsOpen) {
+TEST_F(MetadataSpaceTest, DamagedStartOfAnOverflowingLogIsReconstructed) {
   constexpr uint64_t kStride = 512;
+  GetStore().EnableCommitPairs();
   FillDevice(kStride);
-  Status status;
-  for (int round = 0; round < 50 && status.ok(); ++round) {
+  for (int round = 0; round < 50; ++round) {
     for (uint64_t i = 0; i < 100; ++i) {
-      ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(1)), absl::OkStatus());
+      ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(round + 1)), absl::OkStatus());
       TrimChanges();
     }
     ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
-    const DriveImage image = host.GetDrive().CopyImage();
-    const auto commit = LoadStruct<Commit>(*image.at(kSuperblockCount));
-    const uint64_t index = commit.checkpoint.replay_start.position / kLogPayloadSize;
-    host.GetDrive().FlipBit(LoadStruct<Superblock>(*image.at(0)).GetLogLocation(index) *
-                            kBlockSize);
-    status = host.Restart();
+    host.GetDrive().FlipBit(ListLogLocations(host).front() * kBlockSize);
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    ASSERT_EQ(ReadValue(99 * kStride), round + 1);
   }
-  ASSERT_TRUE(status.ok() || absl::IsDataLoss(status)) << status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "the log is damaged");
+  EXPECT_GT(GetCoverageCounts()["blockstore.parity_record_used"], 0);
 }
 
 TEST_F(MetadataSpaceTest, FullDeviceAcceptsOverwritesOfADeletedSnapshotsBlocks) {
