@@ -11,8 +11,8 @@ A migrated volume uses the name of a deleted row, but a migration waits until th
 
 **Rejected.** Deleting a disk without a row: two clouds can share a cluster. So the disk stays if an operator purges the row before the next cleanup.
 
-**What failed.** The first query returned every deleted volume that was never launched. An independent tester (a model) saw 10,000 such rows stall Cinder for 4.7 s. It now names the IDs of the existing disks; no test of the project checks that.
+**What failed.** The first query returned every deleted volume that was never launched. An independent tester (a model) saw 10,000 such rows stall Cinder for 4.7 s. It now names the IDs of the existing disks.
 
 **Cost.** One more database query for each 500 disks, in each cleanup.
 
-**Test.** `test_disk_of_a_failed_creation_is_deleted_with_its_volume`.
+**Test.** `test_disk_of_a_failed_creation_is_deleted_with_its_volume` and `test_cleanup_loads_only_the_deleted_volumes_that_have_a_disk`.

@@ -323,6 +323,23 @@ def test_disk_of_a_failed_creation_is_deleted_with_its_volume(cloud):
                "only the disk of another cloud remains")
 
 
+def test_cleanup_loads_only_the_deleted_volumes_that_have_a_disk(cloud):
+    start_cloud(cloud)
+    # The driver queries 500 IDs at a time, in ascending order.
+    *foreign_ids, failed_id = sorted(str(uuid.uuid4()) for _ in range(501))
+    for volume_id in [*foreign_ids, failed_id]:
+        cloud.cluster.run("disk", "create", f"volume-{volume_id}", "--size", "1M")
+    with contextlib.closing(sqlite3.connect(cloud.directory / "cinder.sqlite", 120)) as database:
+        # A query that returns the second row fails, because its created_at is invalid.
+        database.executemany(
+            "INSERT INTO volumes (id, created_at, deleted, status, size, volume_type_id, use_quota)"
+            " VALUES (?, ?, 1, 'deleted', 1, (SELECT id FROM volume_types), 1)",
+            [(failed_id, None), (str(uuid.uuid4()), "invalid")])
+        database.commit()
+    wait_until(lambda: set(list_disk_names(cloud)) == {f"volume-{name}" for name in foreign_ids},
+               "only the disks of another cloud remain")
+
+
 def test_retype_keeps_the_copies_of_descendants(cloud):
     start_cloud(cloud)
     create_volume_type(cloud, "gold", "3")
