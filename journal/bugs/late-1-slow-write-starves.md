@@ -12,7 +12,9 @@ The refusal of a second write also discarded the reply to the first, so a client
 **Fix.** `WriteHold` extends both holds for the writes that begin during them, until each has arrived and, for the other gateway, passed the disk's limits. It ends once less than 64 KiB arrives in 1 s.
 A refusal waits for up to 1 s for the replies to those writes. The holds only delay requests; the rules that refuse a write are unchanged.
 
-Nothing holds for a write whose header arrives later, as over a path with a round trip above 250 ms: that connection cannot be told from an idle one.
+**Open.** Nothing holds for a write whose header arrives later, as over a path with a round trip above 250 ms: that connection cannot be told from an idle one.
+A hold that grows with the negotiation's duration was not attempted: any slow client, even a reader, would then stall the disk's other gateway.
+The expected failure is `test_write_with_a_long_round_trip_passes_a_reader`.
 
 **Cost.** The reader waits for as long as the write takes to arrive or to pass the limit. A client that falls silent within its payload delays it for 1 s, or 1.3 s on the other gateway.
 

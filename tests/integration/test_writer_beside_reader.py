@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import KIB, MIB
 from nbd_io import BLOCK_SIZE, connect_nbd, open_nbd, send_read
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
@@ -23,6 +24,8 @@ SLOW_WRITE_LENGTH = 2 * MIB
 # The payload takes 1.6 s.
 CHUNK_SIZE = 128 * KIB
 CHUNK_INTERVAL_SECONDS = 0.1
+# Far above the gateway's holds of 250 and 500 ms, so that a busy machine cannot extend them to it.
+LONG_ROUND_TRIP_SECONDS = 5
 # The gateway waits for a silent client for less than 2 s. The rest is for a busy machine.
 SILENCE_LIMIT_SECONDS = 10
 
@@ -137,6 +140,22 @@ def test_throttled_write_passes_a_reader(new_cluster, uris, length):
             repeat_in_background(lambda: reader.pread(BLOCK_SIZE, 0)):
         for _ in range(3):
             check_write_is_answered(writer_uri, lambda writer: writer.sendall(request))
+
+
+@mark_known_bug("nothing holds the reader for a write whose header has not arrived")
+def test_write_with_a_long_round_trip_passes_a_reader(uris):
+    writer_uri, reader_uri = uris
+    replies = []
+    with connect_nbd(reader_uri) as reader:
+        for _ in range(MAX_SLOW_REPETITION_COUNT):
+            with connect_raw(writer_uri) as writer, contextlib.suppress(ConnectionError):
+                read = send_read(reader, 0, BLOCK_SIZE)
+                # The write stays on the path for this long, or until the read has passed it.
+                is_answered = read.wait_for_reply(LONG_ROUND_TRIP_SECONDS)
+                writer.sendall(encode_request(WRITE, 0, NEW_BLOCK))
+                replies.append(receive_bytes(writer, len(SUCCESS_REPLY)))
+            assert is_answered or read.wait_for_reply()
+    check_promise(SUCCESS_REPLY in replies, "every repetition of the write was refused")
 
 
 @pytest.mark.parametrize("chunk", [b"", b"x"], ids=["silent", "trickling"])
