@@ -8,6 +8,6 @@
 
 **Fix.** `qemu-nbd` and `qemu-storage-daemon`, which forward the requests of other clients, are not.
 
-**Cost.** They [get `EIO`](clients3-1-proxy-repeats-refused-write.md) for a write of bytes that another client has requested.
+**Cost.** They [get `EIO`](clients3-1-proxy-repeats-refused-write.md) for a write of bytes that another client has written.
 
 **Test.** `QemuToolsThatForwardRequestsAreNotDirect`.

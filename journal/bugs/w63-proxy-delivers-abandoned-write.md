@@ -20,6 +20,8 @@ Ordering the connections by age was rejected: a client can also abandon a new co
 
 **Open.** An NBD server inside `qemu-system` that exports the disk again is a proxy, and counts as direct. No safe rule was found. The forwarded requests use the guest's connection and look the same, the server
 can start at any time, and every QEMU under libvirt has listening and accepted sockets. Counting all of QEMU as a proxy would pause each VM after a live migration with libvirt 9.0, which cannot reconnect.
+The two runs of [W4](w4-abandoned-writes.md) apply: a guest's write after another client's write must succeed, and a forwarded, abandoned one arrives as the same bytes from the same process.
+The [record of a reconnecting proxy](gateway3-1-resize-repeats-abandoned-write.md) does not help: the destination of a live migration opens the disk while the source still writes, so it would get `EIO`.
 The expected failure is `test_write_that_qemu_system_forwards_follows_no_later_write`.
 
 **Cost.** A client other than QEMU, `nbd-client` and `fio`, or any client over TCP, is disconnected when it writes bytes that another connection has requested, unless `nbd_multi_conn` is set. `nbdcopy` writes on one connection.

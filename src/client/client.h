@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "client/watermark_store.h"
 #include "protocol/cluster_options.h"
 #include "protocol/map.pb.h"
+#include "protocol/problem_kinds.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -94,8 +96,13 @@ class Client : public DiskDirectory {
   // The disks that must admit no new client, because `disk detach --if-unused` has found none.
   virtual const std::set<std::string>& GetHeldNames() const = 0;
 
-  // Each heartbeat reports the errors of `check_serving`, for the names in ListDisks, as problems.
-  using ServingCallback = absl::AnyInvocable<Status(const std::string& name)>;
+  // Each heartbeat reports the problem that `check_serving` returns, for the names in ListDisks.
+  struct ServingProblem {
+    ProblemKind kind;
+    std::string detail;
+  };
+  using ServingCallback =
+      absl::AnyInvocable<std::optional<ServingProblem>(const std::string& name)>;
   virtual void SetServingCallback(ServingCallback check_serving) = 0;
 
   // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.

@@ -23,6 +23,14 @@ struct DiskExtent {
   bool is_changed = false;
 };
 
+// What a gateway knows about the writes of other gateway processes to one segment.
+struct SegmentHistory {
+  // So far, none of them has written it in a disk generation above this one.
+  uint32_t foreign_write_generation = UINT32_MAX;
+  // From now on, none of them writes it in a generation up to this one.
+  uint32_t settled_generation = 0;
+};
+
 inline Status MakeTakeoverError() {
   return absl::AbortedError("another gateway took over the disk during the write");
 }
@@ -72,6 +80,9 @@ class Disk {
   // Keeps the access that a negotiation has obtained at `negotiation_end`, for as long as the call
   // is repeated every 100 ms. Has no effect once that access has expired.
   virtual void ExtendExclusiveAccess(Time /*negotiation_end*/) {}
+  virtual uint32_t GetSegmentCount() const { return 0; }
+  // A Requester may call it.
+  virtual SegmentHistory GetSegmentHistory(uint32_t /*segment*/) const { return {}; }
   // Returns what an unanswered request at `offset` waits for, for a diagnostic message.
   virtual std::string DescribeWait(uint64_t /*offset*/) const { return "waits for the server"; }
 

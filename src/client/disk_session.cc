@@ -134,6 +134,7 @@ void DiskSession::SetGeneration(Generation generation) {
   generation_ = generation;
   may_lack_members_ = true;
   if (generation != 0) {
+    if (last_generation_ == 0) foreign_generation_ = generation - 1;
     last_generation_ = generation;
     acquisition_time_ = context_.GetLoop().GetTime();
     for (const uint32_t index : std::exchange(full_segments_, {})) pipeline_.WithdrawWrites(index);
@@ -153,12 +154,24 @@ void DiskSession::UpdateExclusiveGeneration(Generation skipped_count) {
   const bool is_owner = view_.owner_instance() == instance_id_;
   if (is_owner ? view_.ownership_period_start() > last_generation_
                : last_generation_ == ended_generation_) {
-    for (Segment& segment : segments_) {
-      segment.SetExclusiveGeneration(is_owner ? view_.ownership_period_start()
-                                              : view_.generation() + 1);
-    }
+    foreign_generation_ = is_owner ? view_.ownership_period_start() - 1 : view_.generation();
+    for (Segment& segment : segments_) segment.SetExclusiveGeneration(foreign_generation_ + 1);
   }
   if (is_owner) may_have_been_shared_ = view_.is_shared();
+}
+
+SegmentHistory DiskSession::GetSegmentHistory(uint32_t index) const {
+  const Segment& segment = segments_[index];
+  // The generation of the last write before the segment's present generation.
+  const Generation base_generation = segment.GetView().config.base.generation;
+  const bool is_exclusive =
+      (generation_ != 0 || !may_have_been_shared_) && segment.GetExclusiveTime() != Time::max();
+  SegmentHistory history{.settled_generation = is_exclusive ? view_.generation() : base_generation};
+  if (generation_ != 0 && generation_ == view_.generation()) {
+    history.foreign_write_generation =
+        segment.IsOwned() ? std::min(foreign_generation_, base_generation) : foreign_generation_;
+  }
+  return history;
 }
 
 bool DiskSession::RequestExclusiveAccess() {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/clones/flattener.h"
+#include "client/disk.h"
 #include "client/group_cut.h"
 #include "client/requests/rate_limiter.h"
 #include "client/requests/request_pipeline.h"
@@ -45,6 +46,7 @@ class DiskSession {
   // See the methods of Disk.
   bool RequestExclusiveAccess();
   void ExtendExclusiveAccess(Time negotiation_end);
+  SegmentHistory GetSegmentHistory(uint32_t index) const;
   // See Disk::DescribeWait.
   std::string DescribeWait(uint64_t offset) const;
   // Reports a stalled request and recent errors.
@@ -165,6 +167,8 @@ class DiskSession {
   bool awaits_first_owner_ = false;
   // Another gateway may have had the disk attached since this one last owned it alone.
   bool may_have_been_shared_ = false;
+  // While it is the owner, no other instance has owned the disk in a generation above this one.
+  Generation foreign_generation_ = 0;
   // Until this time, RequestExclusiveAccess acquires the disk as a request does.
   Time access_request_deadline_;
   // When `last_generation_` began.

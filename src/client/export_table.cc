@@ -83,9 +83,8 @@ CallResult ExportTable::HoldEndpoint(const std::string& name) {
 
 void ExportTable::AddProblems(pb::GatewayHeartbeat& heartbeat) {
   for (const auto& [name, disk] : exports_) {
-    const Status status = check_serving_ ? check_serving_(name) : absl::OkStatus();
-    if (status.ok()) continue;
-    AddProblemReport(heartbeat, ProblemKind::kVmDeviceStopped, GetMessage(status), disk->GetId());
+    if (const auto problem = check_serving_ ? check_serving_(name) : std::nullopt)
+      AddProblemReport(heartbeat, problem->kind, problem->detail, disk->GetId());
   }
 }
 

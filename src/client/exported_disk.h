@@ -34,6 +34,12 @@ class ExportedDisk final : public Disk {
   bool RequestExclusiveAccess() override {
     return session_ == nullptr || IsReadOnly() || session_->RequestExclusiveAccess();
   }
+  uint32_t GetSegmentCount() const override {
+    return session_ == nullptr ? 0 : session_->GetSegmentCount();
+  }
+  SegmentHistory GetSegmentHistory(uint32_t segment) const override {
+    return session_ == nullptr ? SegmentHistory() : session_->GetSegmentHistory(segment);
+  }
   std::string DescribeWait(uint64_t offset) const override {
     return session_ == nullptr ? "waits for the detachment" : session_->DescribeWait(offset);
   }

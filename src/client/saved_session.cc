@@ -91,6 +91,7 @@ void DiskSession::SaveState(pb::SavedSession& saved) const {
   saved.set_is_release_postponed(is_release_postponed_);
   saved.set_awaits_first_owner(awaits_first_owner_);
   saved.set_may_have_been_shared(may_have_been_shared_);
+  saved.set_foreign_generation(foreign_generation_);
   const DiskStatistics& statistics = context_.GetStatistics().at(id_);
   if (statistics.space_error) SaveError(*statistics.space_error, *saved.mutable_space_error());
   if (statistics.other_error) SaveError(*statistics.other_error, *saved.mutable_other_error());
@@ -121,6 +122,7 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
   is_release_postponed_ = saved.is_release_postponed();
   awaits_first_owner_ = saved.awaits_first_owner();
   may_have_been_shared_ = saved.may_have_been_shared() || view_.is_shared();
+  foreign_generation_ = saved.foreign_generation();
   DiskStatistics& statistics = context_.GetStatistics().at(id_);
   if (saved.has_space_error()) statistics.space_error = RestoreError(saved.space_error());
   if (saved.has_other_error()) statistics.other_error = RestoreError(saved.other_error());

@@ -4,8 +4,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "gateway/connected_client.h"
 #include "runtime/files.h"
 
@@ -15,14 +13,6 @@ namespace {
 std::vector<std::filesystem::path> ListDirectory(const std::filesystem::path& directory) {
   std::error_code error;
   return {std::filesystem::directory_iterator(directory, error), {}};
-}
-
-// A record holds the start time of its process, because process ids are reused.
-bool HasExited(const pb::ConnectedClient& client, const std::string& start_time) {
-  if (client.pid() == 0) return false;
-  if (const auto process = InspectProcess(client.pid()))
-    return process->has_exited || (!start_time.empty() && process->start_time != start_time);
-  return kill(static_cast<pid_t>(client.pid()), 0) != 0 && errno == ESRCH;
 }
 
 // A reboot ends every process, so nothing is synced.
@@ -59,8 +49,9 @@ std::vector<pb::ConnectedClient> ClientRecords::ListClients(const std::string& a
   std::vector<pb::ConnectedClient> clients;
   for (const std::filesystem::path& path : ListDirectory(directory_ / attachment)) {
     pb::ConnectedClient client;
-    if (client.ParseFromString(absl::HexStringToBytes(path.filename().string())) &&
-        !HasExited(client, ReadFile(path).value_or("")))
+    if (path != GetProxyDirectory(attachment) &&
+        client.ParseFromString(absl::HexStringToBytes(path.filename().string())) &&
+        !HasProcessExited(client.pid(), ReadFile(path).value_or("")))
       clients.push_back(std::move(client));
   }
   return clients;

@@ -21,6 +21,11 @@ class ClientRecords {
   // Omits the processes that have exited.
   std::vector<pb::ConnectedClient> ListClients(const std::string& attachment) const;
 
+  // For the attachment's ProxyRegistry. RemoveAttachment removes it too.
+  std::filesystem::path GetProxyDirectory(const std::string& attachment) const {
+    return directory_ / attachment / "proxies";
+  }
+
   void RemoveAttachment(const std::string& attachment) const;
   std::vector<std::string> ListAttachments() const;
 

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <csignal>
+
 #include "runtime/files.h"
 #include "runtime/uring/socket.h"
 
@@ -34,6 +36,13 @@ std::optional<ProcessInfo> InspectProcess(uint32_t pid) {
   if (fields.size() <= kStartTimeIndex) return std::nullopt;
   return ProcessInfo{text.substr(name_begin, name_end - name_begin), fields[kStartTimeIndex],
                      fields[0] == "Z"};
+}
+
+bool HasProcessExited(uint32_t pid, const std::string& start_time) {
+  if (pid == 0) return false;
+  if (const auto process = InspectProcess(pid))
+    return process->has_exited || (!start_time.empty() && process->start_time != start_time);
+  return kill(static_cast<pid_t>(pid), 0) != 0 && errno == ESRCH;
 }
 
 bool IsDirectNbdClient(const FileDescriptor& socket) {

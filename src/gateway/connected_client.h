@@ -30,6 +30,9 @@ struct ProcessInfo {
 // Returns nothing if /proc lacks the process. A peer outside this PID namespace has the pid 0.
 std::optional<ProcessInfo> InspectProcess(uint32_t pid);
 
+// Process ids are reused, so it also compares `start_time`, unless that is empty.
+bool HasProcessExited(uint32_t pid, const std::string& start_time);
+
 // Returns whether the peer of a unix socket is a program that sends its own NBD requests, such as
 // QEMU. Any other peer may be a proxy, whose socket stays open after its client has closed.
 bool IsDirectNbdClient(const FileDescriptor& socket);

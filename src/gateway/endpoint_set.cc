@@ -53,6 +53,8 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   const Client* client = nullptr;
   // Null after Close.
   std::shared_ptr<Disk> disk;
+  // Null for a snapshot.
+  std::shared_ptr<ProxyRegistry> proxies;
   std::unique_ptr<Listener> listener;
   // Owned by `listener`.
   int listener_descriptor = -1;
@@ -69,10 +71,29 @@ EndpointSet::EndpointSet(UringLoop& loop, SocketDirectory& sockets, NbdServer& n
       uses_tls_(uses_tls),
       client_records_(std::move(client_directory)) {
   nbd_server_.SetClientCallback(std::bind_front(&EndpointSet::RecordClient, this));
+  nbd_server_.SetProxyRegistryCallback([this](const std::string& disk_name) {
+    const auto entry = endpoints_.find(disk_name);
+    return entry == endpoints_.end() ? nullptr : entry->second->proxies;
+  });
   vhost_user_server_.SetClientCallback(std::bind_front(&EndpointSet::RecordClient, this));
 }
 
-EndpointSet::~EndpointSet() { nbd_server_.SetClientCallback(nullptr); }
+EndpointSet::~EndpointSet() {
+  nbd_server_.SetClientCallback(nullptr);
+  nbd_server_.SetProxyRegistryCallback(nullptr);
+}
+
+std::optional<Client::ServingProblem> EndpointSet::CheckServing(const std::string& disk_name) {
+  if (const Status status = vhost_user_server_.CheckServing(disk_name); !status.ok())
+    return Client::ServingProblem{ProblemKind::kVmDeviceStopped, std::string(GetMessage(status))};
+  const auto entry = endpoints_.find(disk_name);
+  if (entry == endpoints_.end() || entry->second->proxies == nullptr) return std::nullopt;
+  ProxyRegistry& proxies = *entry->second->proxies;
+  proxies.UpdateRecords();
+  const Status status = proxies.CheckRefusals();
+  if (status.ok()) return std::nullopt;
+  return Client::ServingProblem{ProblemKind::kProxyWritesRefused, std::string(GetMessage(status))};
+}
 
 std::vector<pb::ConnectedClient> EndpointSet::ListConnectedClients(const Endpoint& endpoint) const {
   const std::string& disk_name = endpoint.disk->GetName();
@@ -148,6 +169,9 @@ void EndpointSet::AddEndpoints(Client& client) {
     endpoint->attachment = client.GetAttachment(name);
     endpoint->client = &client;
     endpoint->disk = client.FindDisk(name);
+    if (endpoint->disk->IsReadOnly()) continue;
+    endpoint->proxies = std::make_shared<ProxyRegistry>(
+        client_records_.GetProxyDirectory(endpoint->GetQualifiedName()), endpoint->disk);
   }
 }
 

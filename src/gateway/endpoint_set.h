@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,10 +46,9 @@ class EndpointSet {
   std::vector<pb::ConnectedClient> ListRecordedClients(const std::string& disk_name) const;
   const ClientRecords& GetClientRecords() const { return client_records_; }
 
-  // Fails if a VM waits at the endpoint of that disk, for a cause other than the disk.
-  Status CheckServing(const std::string& disk_name) const {
-    return vhost_user_server_.CheckServing(disk_name);
-  }
+  // Returns why the endpoint of that disk does not serve a client, for a cause other than the disk.
+  // Call it periodically, because it also updates the endpoint's ProxyRegistry.
+  std::optional<Client::ServingProblem> CheckServing(const std::string& disk_name);
 
   // Returns the disk that `export_name` selects at the NBD address, or null.
   std::shared_ptr<Disk> FindSharedExport(const std::string& export_name) const;

@@ -78,6 +78,10 @@ constexpr ProblemDefinition kDefinitions[] = {
     {kVmDeviceStopped, "vm_device_stopped", kCritical, kGateway,
      "A VM's vhost-user device for disk {disk} on {node} is stopped: {detail}",
      "Follow the description: it names the step that the VM needs."},
+    {kProxyWritesRefused, "proxy_writes_refused", kCritical, kGateway,
+     "Writes of an NBD proxy ({detail}) to disk {disk} on {node} fail, because another client may "
+     "have written the same data since the proxy opened the disk",
+     "Restart that qemu-nbd or qemu-storage-daemon."},
 
     {kRemirroringHeld, "remirroring_held", kWarning, kLeader,
      "{detail} servers are down together, so re-mirroring is held",

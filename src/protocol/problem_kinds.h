@@ -40,6 +40,7 @@ enum class ProblemKind {
   kDiskErrors,
   kDiskStalled,
   kVmDeviceStopped,
+  kProxyWritesRefused,
 
   kRemirroringHeld,
   kServerDown,

@@ -169,36 +169,6 @@ def test_qemu_nbd_gets_an_error_after_a_write_through_another_gateway(new_cluste
             assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
-@mark_known_bug("qemu-nbd repeats an abandoned write after any close")
-@pytest.mark.parametrize("uri", ["unix"], indirect=True)
-def test_write_that_qemu_nbd_repeats_after_a_resize_follows_no_later_write(new_cluster, uri):
-    with (run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri),
-          connect_raw(proxy_uri) as proxy_input):
-        proxy.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, proxy.pid, os.WSTOPPED)
-        proxy_input.sendall(encode_request(WRITE, 0, OLD_BLOCK))
-        new_cluster.run("disk", "resize", "disk", "--size", "2G", "--reconnect")
-        with connect_nbd(uri) as handle:
-            handle.pwrite(NEW_BLOCK, 0)
-            proxy.send_signal(signal.SIGCONT)
-            assert len(receive_bytes(proxy_input, len(SUCCESS_REPLY))) == len(SUCCESS_REPLY)
-            check_promise(handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK,
-                          "the abandoned write has replaced the acknowledged one")
-
-
-@mark_known_bug("the gateway cannot tell a new write of qemu-nbd from an abandoned one")
-@pytest.mark.parametrize("uri", ["unix"], indirect=True)
-def test_qemu_nbd_writes_after_a_reader_has_left(new_cluster, uri):
-    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
-        with connect_nbd(uri) as reader:
-            reader.pread(BLOCK_SIZE, 0)
-        with connect_raw(proxy_uri) as client:
-            client.sendall(encode_request(WRITE, 0, NEW_BLOCK))
-            reply = receive_bytes(client, len(SUCCESS_REPLY))
-            assert len(reply) == len(SUCCESS_REPLY)
-            check_promise(reply == SUCCESS_REPLY, "the write has failed")
-
-
 @mark_known_bug("the gateway cannot tell the requests that QEMU forwards from its own")
 @pytest.mark.parametrize("uri", ["unix"], indirect=True)
 def test_write_that_qemu_system_forwards_follows_no_later_write(new_cluster, uri):

@@ -20,9 +20,9 @@ class Requester {
   virtual State CheckOpenSince(Time time) = 0;
 
   // Behind a proxy, kOpen proves nothing. These two return false if the client may have closed
-  // before a request that another gateway has served by `time`, or before a request of another
-  // connection for these bytes.
-  virtual bool MayFollowOtherGateway(Time /*time*/) const { return true; }
+  // before a request that another gateway has served in `segment` by `time`, or before a request of
+  // another connection for these bytes.
+  virtual bool MayFollowOtherGateway(uint32_t /*segment*/, Time /*time*/) { return true; }
   virtual bool MayFollowOtherConnections(uint64_t /*offset*/, uint64_t /*length*/) const {
     return true;
   }

@@ -16,6 +16,9 @@ class AccessedRanges {
   bool Overlaps(uint64_t offset, uint64_t length) const {
     return ranges_.Overlaps({offset, offset + length});
   }
+  bool Contains(uint64_t offset, uint64_t length) const {
+    return ranges_.Contains({offset, offset + length});
+  }
   // In bytes, ascending.
   std::vector<BlockRange> ListRanges() const;
 

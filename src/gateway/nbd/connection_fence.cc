@@ -23,13 +23,14 @@ constexpr Duration kReconnectTimeout = 5s;
 }  // namespace
 
 ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies,
-                                 const WriteHold& write_hold, bool is_direct, Callback on_retry,
-                                 Callback on_superseded)
+                                 const WriteHold& write_hold, bool is_direct, Proxies proxies,
+                                 Callback on_retry, Callback on_superseded)
     : loop_(loop),
       group_(&group),
       replies_(replies),
       write_hold_(write_hold),
       is_direct_(is_direct),
+      proxies_(std::move(proxies)),
       start_time_(loop.GetTime()),
       on_retry_(std::move(on_retry)),
       on_superseded_(std::move(on_superseded)),
@@ -59,7 +60,7 @@ ConnectionFence::Result ConnectionFence::AdmitRequest(RequestKind kind, const vo
   const bool is_write = kind == RequestKind::kWrite;
   if (is_write && role_ == Role::kSuperseded) return Result::kClosed;
   const std::optional<Time> query_time = is_write ? FindForeignQueryTime(request_) : std::nullopt;
-  if ((is_write && foreign_ranges_.Overlaps(request_.begin, request_.end - request_.begin)) ||
+  if ((is_write && OverlapsForeignRequest(request_.begin, request_.end - request_.begin)) ||
       (query_time && loop_.GetEventTime() > *query_time + kQueryTimeout)) {
     // Without its reply, the client would repeat the earlier write too, and never advance.
     if (has_unsent_replies && write_hold_.HasRecentProgress()) return ScheduleRetry();
@@ -104,8 +105,25 @@ void ConnectionFence::FinishQuery(const void* operation, uint64_t described_leng
   }
 }
 
+ConnectionFence::Refusal ConnectionFence::RefuseWrite() {
+  if (proxies_.record == nullptr) return Refusal::kClose;
+  // After the proxy's own close, its writes are only discarded.
+  if (replies_.UpdateOpenTime()) proxies_.record->RecordRefusal();
+  return Refusal::kError;
+}
+
+bool ConnectionFence::OverlapsForeignRequest(uint64_t offset, uint64_t length) const {
+  return foreign_ranges_.Overlaps(offset, length) ||
+         (proxies_.record != nullptr && proxies_.record->OverlapsForeignWrite(offset, length));
+}
+
+bool ConnectionFence::MayFollowOtherGateway(uint32_t segment, Time time) {
+  if (proxies_.record == nullptr) return is_direct_ || time <= start_time_;
+  return proxies_.registry->VerifySegment(*proxies_.record, segment);
+}
+
 bool ConnectionFence::MayFollowOtherConnections(uint64_t offset, uint64_t length) const {
-  return !foreign_ranges_.Overlaps(offset, length) &&
+  return !OverlapsForeignRequest(offset, length) &&
          !FindForeignQueryTime({this, offset, offset + length});
 }
 
@@ -129,7 +147,7 @@ bool ConnectionFence::IsBehindRepeatedWrite() const {
     const Access& write = other->request_;
     if (other->write_hold_.IsReceiving() && write.arrival_time < deadline &&
         (overlaps_refused_write || write.Overlaps(request_)) &&
-        !other->foreign_ranges_.Overlaps(write.begin, write.end - write.begin))
+        !other->OverlapsForeignRequest(write.begin, write.end - write.begin))
       return true;
     return overlaps_refused_write &&
            now < std::min(deadline, other->start_time_ + WriteHold::kRepetitionTimeout);
@@ -196,10 +214,15 @@ void ConnectionFence::RecordAdmission(RequestKind kind) {
   confirmation_.reset();
   if (kind == RequestKind::kWrite && group_->refused_write_.Overlaps(request_))
     group_->refused_write_ = {};
+  if (kind == RequestKind::kWrite && proxies_.registry != nullptr) {
+    proxies_.registry->RecordWrite(proxies_.record.get(), request_.begin,
+                                   request_.end - request_.begin);
+  }
   if (group_->members_.size() == 1) return;
   request_.admission_time = loop_.GetEventTime();
   for (ConnectionFence* other : group_->members_) {
-    if (other != this && !other->is_direct_) {
+    if (other != this && !other->is_direct_ &&
+        (kind == RequestKind::kWrite || other->proxies_.record == nullptr)) {
       if (kind == RequestKind::kQuery) {
         other->foreign_queries_.push_back(request_);
       } else {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/nbd/accessed_ranges.h"
+#include "gateway/nbd/proxy_registry.h"
 #include "gateway/nbd/reply_stream.h"
 #include "gateway/nbd/write_hold.h"
 
@@ -23,6 +24,10 @@ class SavedConnectionFence;
 // it would follow another gateway's ownership. Over TCP, its first write also supersedes all
 // older connections, none of which writes again. Of an answered block status query, only the bytes
 // that its reply describes count.
+//
+// A *reconnecting proxy* hides the gateway's close too, and repeats its writes. Its refusal is
+// therefore an error that lasts as long as its ProxyRecord, and only other clients' writes cause
+// one.
 class ConnectionFence final : public Requester {
   struct Access {
     bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
@@ -37,9 +42,17 @@ class ConnectionFence final : public Requester {
   };
 
  public:
-  // After kRefused, the write must fail or its connection must close.
+  // After kRefused, call RefuseWrite.
   enum class Result { kAdmitted, kPending, kRefused, kClosed };
   enum class RequestKind { kRead, kWrite, kQuery };
+  enum class Refusal { kClose, kError };
+
+  struct Proxies {
+    // Of the disk; may be null.
+    std::shared_ptr<ProxyRegistry> registry;
+    // Null unless this connection's peer is a reconnecting proxy.
+    std::shared_ptr<ProxyRecord> record;
+  };
 
   // What the connections of one disk share.
   class Group {
@@ -58,7 +71,7 @@ class ConnectionFence final : public Requester {
 
   // `on_retry` must call AdmitRequest again, and `on_superseded` must close the connection.
   ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, const WriteHold& write_hold,
-                  bool is_direct, Callback on_retry, Callback on_superseded);
+                  bool is_direct, Proxies proxies, Callback on_retry, Callback on_superseded);
   ~ConnectionFence() { Close(); }
 
   // Leaves the group.
@@ -71,9 +84,11 @@ class ConnectionFence final : public Requester {
   Result AdmitRequest(RequestKind kind, const void* operation, bool has_unsent_replies);
   // Call it when the `operation` of a query ends. Its reply describes `described_length` bytes.
   void FinishQuery(const void* operation, uint64_t described_length);
+  // Records that a write may be abandoned, and returns how its client must be told.
+  Refusal RefuseWrite();
 
   State CheckOpenSince(Time time) override { return replies_.CheckOpenSince(time); }
-  bool MayFollowOtherGateway(Time time) const override { return is_direct_ || time <= start_time_; }
+  bool MayFollowOtherGateway(uint32_t segment, Time time) override;
   bool MayFollowOtherConnections(uint64_t offset, uint64_t length) const override;
   void HandleSuspendedWrite() override { replies_.HandleSuspendedWrite(); }
 
@@ -95,6 +110,7 @@ class ConnectionFence final : public Requester {
 
   enum class Role { kReader, kWriter, kSuperseded };
 
+  bool OverlapsForeignRequest(uint64_t offset, uint64_t length) const;
   void BecomeOnlyWriter();
   Result ScheduleRetry();
   bool IsBehindConfirmation() const;
@@ -110,9 +126,11 @@ class ConnectionFence final : public Requester {
   ReplyStream& replies_;
   const WriteHold& write_hold_;
   const bool is_direct_;
+  const Proxies proxies_;
   // When the negotiation ended. The client has sent no request before.
   Time start_time_;
-  // What the other connections have requested since `start_time_`. Empty if `is_direct_`.
+  // What the other connections have requested since `start_time_`. Empty if `is_direct_`, and only
+  // their writes for a reconnecting proxy.
   AccessedRanges foreign_ranges_;
   // Their unanswered queries since then, oldest first, which are not yet in `foreign_ranges_`.
   std::vector<Access> foreign_queries_;

@@ -192,9 +192,6 @@ struct Features {
   bool is_direct = true;
   // The client reconnects, and sends its unanswered requests again.
   bool repeats_requests = false;
-  // The peer is a proxy that does so itself, even if its client has closed. A refused write
-  // therefore gets an error, and the connection stays open.
-  bool is_reconnecting_proxy = false;
 };
 
 }  // namespace petal::nbd

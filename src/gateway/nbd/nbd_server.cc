@@ -114,6 +114,8 @@ class NbdServer::Connection final : public StreamHandler {
     stream_.reset();
     if (socket.IsOpen()) server_.lingering_sockets_.AddSocket(std::move(socket));
     poll_timer_.Cancel();
+    if (const auto process = std::exchange(proxy_process_, std::nullopt))
+      proxies_.registry->RemoveConnection(*process, transmission_->IsDisconnecting());
     if (has_client_closed) ReportClient(/*is_connected=*/false);
     if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
   }
@@ -155,6 +157,7 @@ class NbdServer::Connection final : public StreamHandler {
       case NbdNegotiation::State::kSucceeded:
         StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
         ReportClient(/*is_connected=*/true);
+        if (proxies_.record != nullptr) proxies_.record->Save();
         return length + transmission_->Consume(data.subspan(length));
       case NbdNegotiation::State::kEnded:
         stream_->SetReadingPaused(true);
@@ -226,8 +229,13 @@ class NbdServer::Connection final : public StreamHandler {
     poll_timer_.Cancel();
     if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
     const std::optional<ProcessInfo> process = InspectProcess(client_.pid());
-    features.is_reconnecting_proxy = !features.is_direct && process && process->IsQemuProxy();
-    features.repeats_requests = process && process->IsQemu() && !features.is_reconnecting_proxy;
+    if (server_.find_proxy_registry_)
+      proxies_.registry = server_.find_proxy_registry_(disk->GetName());
+    if (proxies_.registry != nullptr && !features.is_direct && process && process->IsQemuProxy()) {
+      proxy_process_ = {client_.pid(), process->start_time};
+      proxies_.record = proxies_.registry->AddConnection(*proxy_process_);
+    }
+    features.repeats_requests = process && process->IsQemu() && !proxy_process_;
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -235,7 +243,7 @@ class NbdServer::Connection final : public StreamHandler {
     export_ = server_.exports_.try_emplace(disk->GetName()).first;
     export_->second.connections.push_back(this);
     transmission_.emplace(*stream_, std::move(disk), features, server_.resources_,
-                          export_->second.usage, [this] { Close(); });
+                          export_->second.usage, proxies_, [this] { Close(); });
     negotiation_.reset();
   }
 
@@ -256,6 +264,9 @@ class NbdServer::Connection final : public StreamHandler {
   Timer poll_timer_{server_.loop_};
   Time negotiation_start_;
   pb::ConnectedClient client_;
+  ConnectionFence::Proxies proxies_;
+  // Set while the connection of a reconnecting proxy is open.
+  std::optional<ProxyRegistry::ProcessKey> proxy_process_;
   std::optional<NbdNegotiation> negotiation_;
   std::optional<NbdTransmission> transmission_;
   // Valid with `transmission_`.

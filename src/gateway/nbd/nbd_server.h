@@ -56,6 +56,14 @@ class NbdServer {
   // It does not run for the start of a restored connection.
   void SetClientCallback(ClientCallback on_client) { on_client_ = std::move(on_client); }
 
+  // `find_registry` may return null. Without a registry, a reconnecting proxy is treated like any
+  // other client that is not direct.
+  using ProxyRegistryCallback =
+      std::function<std::shared_ptr<ProxyRegistry>(const std::string& disk_name)>;
+  void SetProxyRegistryCallback(ProxyRegistryCallback find_registry) {
+    find_proxy_registry_ = std::move(find_registry);
+  }
+
   // Until this is called, connections wait for their greeting without a timeout.
   void Start(DiskDirectory& directory);
 
@@ -104,6 +112,7 @@ class NbdServer {
   HandoverCallback on_handover_;
   StreamWrapper wrap_stream_;
   ClientCallback on_client_;
+  ProxyRegistryCallback find_proxy_registry_;
   // Declared before `resources_`, whose large write tickets point into it.
   std::map<std::string, Export> exports_;
   NbdResources resources_;

@@ -27,7 +27,7 @@ ConnectionFence::RequestKind GetRequestKind(Command command) {
 
 NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
                                  NbdResources& resources, NbdDiskUsage& disk_usage,
-                                 Callback on_finished)
+                                 ConnectionFence::Proxies proxies, Callback on_finished)
     : stream_(&stream),
       disk_(std::move(disk)),
       features_(features),
@@ -43,7 +43,7 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
                   [this] { return is_blocked_ && stream_->GetQueuedBytes() == 0; }),
       fence_(
           resources.loop, disk_usage.fences, replies_, write_hold_, features.is_direct,
-          [this] { Resume(); }, [this] { on_finished_(); }),
+          std::move(proxies), [this] { Resume(); }, [this] { on_finished_(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
           [this] { on_finished_(); }) {}
@@ -240,7 +240,7 @@ NbdTransmission::Step NbdTransmission::PassFence() {
       GetRequestKind(current_request_->header.command), receiving_operation_, has_unsent_replies);
   if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
   if (result == ConnectionFence::Result::kRefused) {
-    if (!features_.is_reconnecting_proxy) return Step::kFatal;
+    if (fence_.RefuseWrite() == ConnectionFence::Refusal::kClose) return Step::kFatal;
     current_request_->error = Error::kIo;
     current_request_->unassigned_length = 0;
     ReleaseOperation(*std::exchange(receiving_operation_, nullptr));
@@ -368,7 +368,7 @@ void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& sta
           "another client; see nbd_multi_conn",
           disk_->GetName());
     }
-    if (!features_.is_reconnecting_proxy) on_finished_();
+    if (fence_.RefuseWrite() == ConnectionFence::Refusal::kClose) on_finished_();
   }
   if (features_.repeats_requests && stream_ != nullptr && !status.ok() &&
       status == MakeTakeoverError()) {

@@ -24,7 +24,8 @@ class NbdTransmission {
   // `on_finished` must call Abandon(). It runs when the connection is to be closed, and again when
   // an abandoned transmission becomes idle.
   NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
-                  NbdResources& resources, NbdDiskUsage& disk_usage, Callback on_finished);
+                  NbdResources& resources, NbdDiskUsage& disk_usage,
+                  ConnectionFence::Proxies proxies, Callback on_finished);
   NbdTransmission(const NbdTransmission&) = delete;
   NbdTransmission& operator=(const NbdTransmission&) = delete;
 

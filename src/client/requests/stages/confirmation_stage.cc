@@ -62,7 +62,8 @@ Requester::State ConfirmationStage::CheckRequester(const Request& request) const
   bool may_follow = request.overtake_time == Time() ||
                     request.requester->MayFollowOtherConnections(request.offset, request.length);
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
-    may_follow &= request.requester->MayFollowOtherGateway(segments_[segment].GetExclusiveTime());
+    may_follow &=
+        request.requester->MayFollowOtherGateway(segment, segments_[segment].GetExclusiveTime());
   });
   if (!may_follow) return Requester::State::kClosed;
   return request.requester->CheckOpenSince(GetRequiredOpenTime(request));
