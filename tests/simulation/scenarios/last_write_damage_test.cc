@@ -344,6 +344,39 @@ TEST_F(FullSiblingTest, OverwriteHasTwoCopiesOrIsRefused) {
   ASSERT_OK(WriteDisk());
 }
 
+class FullRemirroringTest : public FullSpareTest {
+ protected:
+  FullRemirroringTest() : FullSpareTest(/*storage_count=*/4) {}
+};
+
+TEST_F(FullRemirroringTest, BypassedSpareCopiesWhileTheNewHomeIsFull) {
+  BypassRightServer();
+  // The spares then lack only the last stripe of their segments.
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kDiskSize - 2 * kStripeSize}));
+  StorageNode* spare = FindReplica("spare");
+  StorageNode* home = nullptr;
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_ && &node != spare) home = &node;
+  }
+  ASSERT_NO_FATAL_FAILURE(FillStore(*spare, 60));
+  network_.SetLinkLatency(home->GetName(), left_->GetName(), 150ms);
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return !GetStore(*home).ListReplicas().empty() && GetProgress(*home).join_epoch != 0; },
+      15min));
+  ASSERT_EQ(GetState(*home), "syncing");
+  // The planner then has no other device for the slot.
+  ASSERT_NO_FATAL_FAILURE(FillStore(*spare, 98));
+  spare->Pause();
+  ASSERT_NO_FATAL_FAILURE(FillStore(*home, 99.2));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(WaitForState(*spare, "offline"));
+  spare->GetProcess().Resume();
+  ASSERT_OK(WaitForState(*spare, "current"));
+  EXPECT_TRUE(HasReached("metadata.copy_to_former_spare"));
+  left_->Kill();
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+}
+
 class FullMirrorTest : public FullSpareTest {
  protected:
   FullMirrorTest() : FullSpareTest(/*storage_count=*/2) {}
