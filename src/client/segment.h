@@ -42,6 +42,7 @@ class Segment {
   // For a clone. After LearnRecords, IsKnownAbsent can tell that `layer` sees no record of blocks
   // near `block`.
   void LearnRecords(Layer layer, uint64_t block);
+  void ForgetRecords() { record_map_.Clear(); }
   bool IsKnownAbsent(Layer layer, BlockRange blocks) const {
     return record_map_.IsKnownAbsent(layer, blocks) && (layer != kTopLayer || HasLease());
   }

@@ -74,7 +74,8 @@ struct IoRequest {
   // The gateway polls for the reply, and asks the server to poll for its device.
   static constexpr uint32_t kPollingFlag = 2;
   // The gateway reads a clone. The reply to a kRead starts with the uint64_t mask of the blocks
-  // that have a record, and omits the data if that is 0. kListExtents also lists whiteouts.
+  // that have a record, and omits the data if that is 0. kListExtents also lists whiteouts. A
+  // replica with every fill of a finished flatten reports its holes as whiteouts.
   static constexpr uint32_t kCloneFlag = 4;
   // A kListExtents of any length lists the blocks that have changed since the snapshot whose Layer
   // follows, with is_whiteout for those that became holes. An empty extent ends the reply and the
@@ -185,6 +186,11 @@ inline uint64_t GetEmptyPrefixEnd(ByteSpan payload, BlockRange blocks) {
   if (payload.size() != sizeof(IoExtent)) return blocks.begin;
   return std::clamp(LoadStruct<IoExtent>(payload).blocks.end, blocks.begin, blocks.end);
 }
+
+// As the snapshot of a kChangesFlag request, this asks whether the replica has every fill of a
+// finished flatten. If so, the reply is one empty extent, and otherwise it is empty. From
+// kFeatureLevelV07.
+inline constexpr Layer kUnlinkQuery = kTopLayer - 1;
 
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;

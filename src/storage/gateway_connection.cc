@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/coverage.h"
+#include "protocol/block_masks.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
 #include "storage/replica/clone_records.h"
@@ -138,14 +139,20 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
                     record_mask ? GetStructBytes(header) : GetStructBytes(reply), payload);
 }
 
-std::optional<std::string> ListExtents(Replica& replica, const IoRequest& request, ByteSpan data) {
+std::optional<std::string> ListExtents(const StoreSet& stores, Replica& replica,
+                                       const IoRequest& request, ByteSpan data) {
+  if (ListsChanges(request) && LoadStruct<Layer>(data) == kUnlinkQuery)
+    return std::string(stores.HasAllFills(replica.GetView()) ? sizeof(IoExtent) : 0, '\0');
   if (ListsChanges(request)) return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
+  const bool is_clone_read = (request.flags & IoRequest::kCloneFlag) != 0;
+  std::vector<AllocatedExtent> extents = replica.GetStore().GetBlocks().GetExtents(
+      replica.GetId(), request.layer, request.blocks, write_layer);
+  if (is_clone_read && stores.HasAllFills(replica.GetView()))
+    extents = AddWhiteoutsForHoles(extents, request.blocks);
   std::string payload;
-  const BlockStore& blocks = replica.GetStore().GetBlocks();
-  for (const auto& extent :
-       blocks.GetExtents(replica.GetId(), request.layer, request.blocks, write_layer)) {
-    if (extent.is_whiteout && (request.flags & IoRequest::kCloneFlag) == 0) continue;
+  for (const AllocatedExtent& extent : extents) {
+    if (extent.is_whiteout && !is_clone_read) continue;
     payload += AsStringView(GetStructBytes(
         IoExtent{extent.blocks, extent.is_shared ? 1U : 0U, extent.is_whiteout ? 1U : 0U}));
   }
@@ -355,7 +362,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     case IoOperation::kPrepareFill:
       return Read(*replica, request, flags, arrival_time);
     case IoOperation::kListExtents: {
-      const std::optional<std::string> extents = ListExtents(*replica, request, data);
+      const std::optional<std::string> extents = ListExtents(stores_, *replica, request, data);
       if (!extents) return SendReply(channel, store, {tag, IoResult::kRetry});
       return SendReply(channel, store, {tag, result, flags}, AsBytes(*extents));
     }
@@ -398,7 +405,9 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
   const BlockRange blocks = request.blocks;
   std::optional<uint64_t> record_mask;
   if ((request.flags & IoRequest::kCloneFlag) != 0) {
-    record_mask = GetRecordMask(store.GetBlocks(), replica.GetId(), request.layer, blocks);
+    record_mask = stores_.HasAllFills(replica.GetView())
+                      ? MakeBlockMask(blocks, blocks.begin)
+                      : GetRecordMask(store.GetBlocks(), replica.GetId(), request.layer, blocks);
   }
   if (record_mask == 0) {
     return SendReply(*channel_.lock(), &store, {request.tag, IoResult::kOk, flags}, {},

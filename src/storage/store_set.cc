@@ -54,6 +54,8 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     disk.layers = Decode(message.layers());
     disk.min_write_layer = message.min_write_layer();
     disk.write_bounds = message.write_bounds();
+    disk.unlinked_config_epochs.assign(message.unlinked_config_epochs().begin(),
+                                       message.unlinked_config_epochs().end());
     disk.snapshot_readers.clear();
     for (const pb::SnapshotReader& reader : message.snapshot_readers()) {
       disk.snapshot_readers.emplace(reader.layer(), reader.gateway());
@@ -169,6 +171,14 @@ void StoreSet::ApplyWriteGrant(const pb::MapUpdate& grant) {
     bounds.set_head_layer(std::max(bounds.head_layer(), message.write_bounds().head_layer()));
     if (bounds.has_parent() && message.write_bounds().allows_fill()) bounds.set_allows_fill(true);
   }
+}
+
+bool StoreSet::HasAllFills(const SegmentView& view) const {
+  const auto disk = disks_.find(view.id.disk);
+  // A forwarded view may be from a recovered global state, in which the disk has a parent.
+  if (disk == disks_.end() || view.config.epoch > update_epoch_) return false;
+  const std::vector<Epoch>& epochs = disk->second.unlinked_config_epochs;
+  return view.id.index < epochs.size() && view.config.epoch >= epochs[view.id.index];
 }
 
 bool StoreSet::IsWithinBounds(const IoRequest& write) const {

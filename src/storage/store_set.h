@@ -48,6 +48,9 @@ class StoreSet {
   bool MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const;
   // Returns whether a write to `layer` could change a finished snapshot.
   bool IsLayerFrozen(DiskId disk, Layer layer) const;
+  // Returns whether a flatten has unlinked the disk of `view`, and the current replicas of that
+  // config have every fill. A replica of an earlier config may have been bypassed before the fills.
+  bool HasAllFills(const SegmentView& view) const;
   // Returns false if `write` exceeds the known size or layers of its disk.
   bool IsWithinBounds(const IoRequest& write) const;
   // Returns whether a view has named a store at `address`.
@@ -66,6 +69,7 @@ class StoreSet {
     Layer min_write_layer = 0;
     // All zero if they are unknown.
     pb::WriteBounds write_bounds;
+    std::vector<Epoch> unlinked_config_epochs;
   };
 
   void ApplySnapshotGrant(const pb::MapUpdate& grant);

@@ -14,6 +14,17 @@ namespace {
 // The request starts again, because a void lease does not prove that the clone lacks a block.
 Status MakeVoidLeaseError() { return absl::CancelledError("the read lease was void"); }
 
+// Above the waits in a boot storm, to which the queries would add load.
+constexpr Duration kUnlinkQueryInterval = 2s;
+
+// Returns the parts of `blocks` outside the extents of a kListExtents reply.
+RangeSet FindAbsentBlocks(BlockRange blocks, ByteSpan extents) {
+  RangeSet absent;
+  absent.Add(blocks);
+  ForEachExtent(extents, blocks, [&](const IoExtent& extent) { absent.Remove(extent.blocks); });
+  return absent;
+}
+
 // Returns the data extents of `own`, and the parts of those of `parent` that `own` does not cover.
 std::vector<IoExtent> OverlayExtents(BlockRange blocks, ByteSpan own, ByteSpan parent) {
   std::vector<bool> has_data(blocks.GetCount());
@@ -45,6 +56,9 @@ struct CloneReader::Assembly : ReadCancellation {
   SegmentRead read;
   bool reads_only_parent = false;
   bool has_parent_part = false;
+  // It had a parent part at the last call of QueryUnlinkForSlowReads.
+  bool is_slow = false;
+  bool has_unlink_query = false;
   uint32_t pending_part_count = 0;
   // For a kRead: the blocks that await the disk's own replicas, and those that await the parent.
   uint64_t own_mask = 0;
@@ -57,7 +71,7 @@ struct CloneReader::Assembly : ReadCancellation {
 };
 
 CloneReader::CloneReader(ClientContext& context, DiskId id, std::deque<Segment>& segments)
-    : context_(context), id_(id), segments_(segments) {
+    : context_(context), id_(id), segments_(segments), unlink_query_timer_(context.GetLoop()) {
   context.GetCloneReaders()[id] = this;
 }
 
@@ -75,15 +89,51 @@ void CloneReader::ApplyDiskView(const pb::DiskView& view) {
   if (HasParent()) return;
   // The parent may be deleted now, and the disk has a copy of all its data.
   while (!assemblies_.empty()) {
-    MarkCovered("client.read_during_unlink");
     const AssemblyPointer assembly = assemblies_.front();
-    SegmentRead read = TakeRead(*assembly);
-    if (assembly->reads_only_parent || read.may_be_withdrawn) {
-      read.on_done(absl::CancelledError("the parent was unlinked"), {});
-    } else {
-      segments_[assembly->segment].Read(std::move(read));
-    }
+    RestartRead(assembly);
   }
+}
+
+void CloneReader::RestartRead(const AssemblyPointer& assembly) {
+  MarkCovered("client.read_during_unlink");
+  SegmentRead read = TakeRead(*assembly);
+  if (assembly->reads_only_parent || read.may_be_withdrawn) {
+    read.on_done(absl::CancelledError("the parent was unlinked"), {});
+  } else {
+    Read(assembly->segment, std::move(read));
+  }
+}
+
+void CloneReader::QueryUnlinkForSlowReads() {
+  if (assemblies_.empty() || GetFeatureLevel() < kFeatureLevelV07) return;
+  unlink_query_timer_.Start(kUnlinkQueryInterval, [this] { QueryUnlinkForSlowReads(); });
+  for (const AssemblyPointer& assembly : assemblies_) {
+    if (!assembly->has_parent_part || assembly->reads_only_parent || assembly->read.base_layer != 0)
+      continue;
+    if (std::exchange(assembly->is_slow, true) && !assembly->has_unlink_query)
+      QueryUnlink(assembly);
+  }
+}
+
+// The reply decides only when to restart. The restarted read may reach a replica that has missed
+// the fills, so it still asks the parent for each block that its own reply reports as absent.
+void CloneReader::QueryUnlink(const AssemblyPointer& assembly) {
+  assembly->has_unlink_query = true;
+  const auto on_done = [this, assembly](const Status& status, ByteSpan payload) {
+    assembly->has_unlink_query = false;
+    if (assembly->is_cancelled || !status.ok() || payload.empty()) return;
+    MarkCovered("client.slow_parent_read_restarted");
+    for (Segment& segment : segments_) segment.ForgetRecords();
+    RestartRead(assembly);
+  };
+  // As a cancelled read, it delays no write and is not retried.
+  segments_[assembly->segment].Read(
+      {.operation = IoOperation::kListExtents,
+       .blocks = assembly->read.blocks,
+       .layer = assembly->read.layer,
+       .on_done = on_done,
+       .base_layer = kUnlinkQuery,
+       .cancellation = std::make_shared<ReadCancellation>(ReadCancellation{.is_cancelled = true})});
 }
 
 CloneReader* CloneReader::FindParent() const {
@@ -179,10 +229,7 @@ std::vector<CloneReader::Progress> CloneReader::ListProgress(uint64_t request_id
       if (segments_[assembly->segment].GetVoidLeaseEnd() != assembly->void_lease_end)
         progress.status = MakeVoidLeaseError();
     } else if (assembly->has_parent_part) {
-      RangeSet absent;
-      absent.Add(blocks);
-      ForEachExtent(assembly->buffer, blocks,
-                    [&](const IoExtent& extent) { absent.Remove(extent.blocks); });
+      const RangeSet absent = FindAbsentBlocks(blocks, assembly->buffer);
       progress.parent_parts = absent.ListRanges(blocks, absent.GetRangeCount());
     } else {
       progress.own_parts = {blocks};
@@ -228,6 +275,8 @@ void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks
     }
     if (!status.ok()) return FinishPart(*assembly, blocks, status, {});
     assembly->buffer.assign(payload.begin(), payload.end());
+    if (assembly->read.base_layer == 0 && FindAbsentBlocks(blocks, payload).IsEmpty())
+      return FinishPart(*assembly, blocks, status, {});
     --assembly->pending_part_count;
     ReadParentPart(assembly, blocks);
   };
@@ -264,6 +313,7 @@ void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blo
                                  bool is_direct) {
   MarkCovered("client.parent_read");
   assembly->has_parent_part = true;
+  unlink_query_timer_.StartIfIdle(kUnlinkQueryInterval, [this] { QueryUnlinkForSlowReads(); });
   const bool needs_lease = is_direct && assembly->read.layer == kTopLayer;
   const Time void_lease_end = segments_[assembly->segment].GetVoidLeaseEnd();
   const auto begin_part = [&](BlockRange part) {

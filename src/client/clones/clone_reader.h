@@ -75,6 +75,12 @@ class CloneReader {
   // Returns whether the parent has a shareable request in flight that begins at `first_block`. A
   // direct read may not share it, but one that has asked this disk's replicas may.
   bool HasParentRequest(uint32_t segment, uint64_t first_block) const;
+  // Cancels the parts of `assembly`, and begins its read again or makes its requester do so.
+  void RestartRead(const AssemblyPointer& assembly);
+  // A former parent's servers refuse a gateway that has missed the unlink. So a read that the
+  // parent delays is restarted once a replica of this disk reports the unlink.
+  void QueryUnlinkForSlowReads();
+  void QueryUnlink(const AssemblyPointer& assembly);
   AssemblyPointer CreateAssembly(uint32_t segment, SegmentRead read);
   // Cancels the unfinished parts.
   SegmentRead TakeRead(Assembly& assembly);
@@ -94,6 +100,7 @@ class CloneReader {
   std::deque<Segment>& segments_;
   // Its layer is 0 without a parent.
   pb::ParentLink link_;
+  Timer unlink_query_timer_;
   bool has_served_clone_ = false;
   std::list<AssemblyPointer> assemblies_;
   // The reads that wait for each request of ReadForClone.

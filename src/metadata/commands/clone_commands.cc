@@ -176,7 +176,8 @@ StatusOr<Mutation> PrepareFlattenDisk(const GlobalState& state,
   return ReplaceDisk(std::move(record));
 }
 
-Mutation PrepareFlattenStep(const DiskState& disk, const pb::OwnerRequest& request) {
+Mutation PrepareFlattenStep(const GlobalState& state, const DiskState& disk,
+                            const pb::OwnerRequest& request) {
   pb::DiskRecord record = disk.record;
   if (!record.flatten().is_running()) return {};
   pb::FlattenRecord& flatten = *record.mutable_flatten();
@@ -186,6 +187,7 @@ Mutation PrepareFlattenStep(const DiskState& disk, const pb::OwnerRequest& reque
     StopFlatten(record);
     record.clear_flatten();
     record.clear_parent();
+    record.set_is_flattened(state.feature_level >= kFeatureLevelV07);
     return ReplaceDisk(std::move(record));
   }
   flatten.set_next_block(std::clamp(request.flatten_block(), flatten.next_block(), block_count));

@@ -36,7 +36,8 @@ Status CheckNoFlattenOwner(const pb::DiskRecord& record);
 StatusOr<Mutation> PrepareFlattenDisk(const GlobalState& state,
                                       const pb::AdminRequest::FlattenDisk& request);
 // For an ADVANCE_FLATTEN or UNLINK_PARENT from the present owner.
-Mutation PrepareFlattenStep(const DiskState& disk, const pb::OwnerRequest& request);
+Mutation PrepareFlattenStep(const GlobalState& state, const DiskState& disk,
+                            const pb::OwnerRequest& request);
 
 // request.name is "DISK@SNAPSHOT". Its clones keep it as their parent.
 StatusOr<Mutation> PrepareRenameSnapshot(const GlobalState& state,

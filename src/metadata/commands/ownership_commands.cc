@@ -289,7 +289,7 @@ StatusOr<Mutation> PrepareOwnerCommand(const GlobalState& state,
   }
   if (request.action() == pb::OwnerRequest::ADVANCE_FLATTEN ||
       request.action() == pb::OwnerRequest::UNLINK_PARENT) {
-    return is_owner ? PrepareFlattenStep(*disk, request) : Mutation();
+    return is_owner ? PrepareFlattenStep(state, *disk, request) : Mutation();
   }
   if (request.action() == pb::OwnerRequest::COMMIT_SNAPSHOT ||
       request.action() == pb::OwnerRequest::REPORT_HELD_WRITES ||

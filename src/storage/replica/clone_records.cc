@@ -27,6 +27,23 @@ uint64_t GetRecordMask(const BlockStore& store, SegmentId segment, Layer layer, 
   return mask;
 }
 
+std::vector<AllocatedExtent> AddWhiteoutsForHoles(const std::vector<AllocatedExtent>& extents,
+                                                  BlockRange blocks) {
+  std::vector<AllocatedExtent> result;
+  uint64_t hole_begin = blocks.begin;
+  const auto end_hole = [&](uint64_t end) {
+    if (hole_begin < end)
+      result.push_back({.blocks = {hole_begin, end}, .is_shared = true, .is_whiteout = true});
+  };
+  for (const AllocatedExtent& extent : extents) {
+    end_hole(extent.blocks.begin);
+    result.push_back(extent);
+    hole_begin = extent.blocks.end;
+  }
+  end_hole(blocks.end);
+  return result;
+}
+
 RecordSet MakeWhiteouts(BlockRange blocks, Layer layer) {
   RecordSet whiteouts;
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {

@@ -11,6 +11,11 @@ class Replica;
 // Bit i is set if `layer` sees a record of block blocks.begin + i. At most 64 blocks.
 uint64_t GetRecordMask(const BlockStore& store, SegmentId segment, Layer layer, BlockRange blocks);
 
+// Returns the ascending `extents`, and a whiteout for each other part of `blocks`. Those whiteouts
+// are marked as shared, because a write that replaces them frees no space.
+std::vector<AllocatedExtent> AddWhiteoutsForHoles(const std::vector<AllocatedExtent>& extents,
+                                                  BlockRange blocks);
+
 RecordSet MakeWhiteouts(BlockRange blocks, Layer layer);
 
 // Passes the reply to a kPrepareFill to `on_done`, with the errors of BlockStore::Read.

@@ -41,22 +41,6 @@ TEST_F(FaultBugTest, HandoverKeepsAnOldRelayWithoutALeader) {
   ASSERT_OK(RunRequest(kReadFirstBlock));
 }
 
-TEST_F(FaultBugTest, KnownBugGrandchildThatMissedAnUnlinkWaitsForALeader) {
-  ASSERT_OK(CreateClone("disk", "child"));
-  ASSERT_OK(CreateClone("child", "grandchild"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'child' gateway: 'gateway-0'"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'grandchild' gateway: 'gateway-1'"));
-  ASSERT_OK(ReadDisk(1, "grandchild"));
-  network_.Isolate("gateway-1");
-  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'child'"));
-  simulation_.RunFor(5s);
-  ASSERT_EQ(cluster_.CallAdmin("show_disk", "name: 'child'").value().disks(0).parent(), "");
-  KillMetadataServers();
-  network_.Heal();
-  const Status status = ReadDisk(1, "grandchild");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
-}
-
 TEST_F(FaultBugTest, KnownBugTrimOfAnOwnerThatMissedItsUnlinkWaitsForALeader) {
   ASSERT_OK(CreateClone("disk", "child"));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'child' gateway: 'gateway-1'"));

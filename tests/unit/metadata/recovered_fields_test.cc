@@ -88,7 +88,7 @@ constexpr RecoveredFields kRecoveredFields[] = {
      "From the newest record. It only adds a gateway that a recovery waits for."},
     {"DiskRecord",
      "id name size_bytes attachments attachment_records snapshots head_layer recovery_generation "
-     "parent flatten restore limits copy_count",
+     "parent flatten is_flattened restore limits copy_count",
      Source::kDevices,
      "From the newest copy of the record, checked against the replicas. A command succeeds only "
      "once a device has its change."},

@@ -32,6 +32,10 @@ void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
   disk.AppendToString(message.mutable_record());
   geometry.AppendToString(message.mutable_record());
   message.set_disk(disk.id());
+  if (disk.is_flattened()) {
+    for (const SegmentRecord& segment : state.segments)
+      message.add_unlinked_config_epochs(segment.config.epoch);
+  }
   message.mutable_layers()->set_head(disk.head_layer());
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
     message.mutable_layers()->add_snapshots(snapshot.layer());
