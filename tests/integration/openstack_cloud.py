@@ -48,6 +48,7 @@ backend_stats_polling_interval = 3
 periodic_interval = 1
 service_down_time = 600
 quota_volumes = -1
+quota_gigabytes = -1
 allow_compression_on_image_upload = true
 cinder_internal_tenant_project_id = {project}
 cinder_internal_tenant_user_id = {project}

@@ -108,6 +108,13 @@ def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_pa
     assert cluster.run_json("disk", "list") == []
 
 
+def test_min_size_appends_zeros_and_cuts_nothing(cluster, raw_path):
+    cluster.run("disk", "import", raw_path, "large", "--min-size", len(IMAGE) + MIB)
+    assert read_disk(cluster, "large") == IMAGE + bytes(MIB)
+    cluster.run("disk", "import", raw_path, "small", "--min-size", MIB)
+    assert read_disk(cluster, "small") == IMAGE
+
+
 def test_header_that_a_guest_wrote_is_not_converted(cluster, raw_path):
     path = raw_path.with_suffix(".qcow2")
     run_checked("qemu-img", "create", "-f", "qcow2", raw_path, "1G")

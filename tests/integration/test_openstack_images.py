@@ -89,3 +89,17 @@ def test_download_uses_the_declared_format(cloud, host_file):
                                *((image, "qcow2") for image in external_images)]:
         wait_for_status(reimage_volume(cloud, volume, image, disk_format), "error")
     verify_volume(cloud, volume, data)
+
+
+def test_converted_image_gets_the_slot_count_of_the_volume_size(cloud):
+    cloud.start_glance()
+    cloud.cluster.create("--metadata-servers", 1)
+    cloud.start_cinder()
+    # A disk of over 2 TiB has more than the default of 32 slots.
+    volume = cloud.create_volume(size=2100)
+    data = os.urandom(MIB)
+    reimage_volume(cloud, volume, convert_data(cloud.directory, data, "qcow2"), "qcow2")
+    with open_volume(cloud, wait_for_status(volume)) as handle:
+        assert handle.get_size() == 2100 * 1024 * MIB
+        assert handle.pread(2 * MIB, 0) == data + bytes(MIB)
+    assert len(cloud.show_disk(volume)["segments"]) > 32

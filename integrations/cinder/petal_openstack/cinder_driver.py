@@ -360,7 +360,6 @@ class PetalDriver(driver.BaseVD):  # type: ignore[misc]
             with download_image(context, image_service, image_id, volume.size) as arguments:
                 staged_name = self._disks.stage_disk(volume.name, "disk", "import",
                                                      *settings.list_copy_options(), *arguments)
-            self._petal.run("disk", "resize", staged_name, "--size", volume.size * GIB)
             self._set_limits(staged_name, settings)
             self._disks.replace_disk(volume.name)
 

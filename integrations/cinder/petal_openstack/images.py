@@ -58,17 +58,19 @@ def upload_raw_file(context: Any, image_service: Any, image_meta: Any, path: str
 @contextlib.contextmanager
 def download_image(context: Any, image_service: Any, image_id: str,
                    size_gib: int) -> Iterator[list[str]]:
-    """Yields the file and the format option for `disk import`, which refuses a truncated image."""
+    """Yields the file and the options for `disk import`, which refuses a truncated image."""
     image_meta = image_service.show(context, image_id)
     qemu_format = get_qemu_format(image_meta)
     image_utils.check_image_conversion_disable(image_meta["disk_format"], "raw", image_id)
     with fetch_image(context, image_service, image_meta) as path:
         image_utils.check_virtual_size(inspect_image(image_meta, path).virtual_size, size_gib,
                                        image_id)
+        # The size at the import determines the disk's slot count.
         if qemu_format == "raw":
-            # The size at the import determines the disk's slot count.
             os.truncate(path, size_gib * units.Gi)
-        yield [path, "--raw" if qemu_format == "raw" else f"--format={qemu_format}"]
+            yield [path, "--raw"]
+        else:
+            yield [path, f"--format={qemu_format}", f"--min-size={size_gib * units.Gi}"]
 
 
 @contextlib.contextmanager

@@ -27,6 +27,8 @@ struct ImageOptions {
   std::string name;
   // 0 if any size is accepted.
   uint64_t expected_size = 0;
+  // A smaller image is followed by zeros.
+  uint64_t min_size = 0;
   // 0 selects the default of the cluster.
   uint32_t copy_count = 0;
   bool assume_raw = false;
@@ -75,11 +77,14 @@ Status CheckImageSize(const ImageOptions& options, uint64_t size) {
 
 StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const ImageOptions& options,
                                         ImageReader& image, const std::string& temporary_name) {
+  const auto get_disk_size = [&](uint64_t image_size) {
+    return std::max(RoundUpToSectors(image_size), options.min_size);
+  };
   pb::AdminRequest request;
   pb::AdminRequest::CreateDisk& create = *request.mutable_create_disk();
   create.set_name(temporary_name);
   create.set_copy_count(options.copy_count);
-  create.set_size_bytes(RoundUpToSectors(image.GetSize().value_or(kPipeDiskSize)));
+  create.set_size_bytes(get_disk_size(image.GetSize().value_or(kPipeDiskSize)));
   if (!image.GetSize()) create.set_slot_count(kPipeSlotCount);
   PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
   const auto copy = [&](ThreadedDisk& disk) {
@@ -91,7 +96,7 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
   PETAL_RETURN_IF_ERROR(CheckInterruption());
   // The size of a file has been checked before its conversion.
   if (!image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, result.size_bytes));
-  result.size_bytes = RoundUpToSectors(result.size_bytes);
+  result.size_bytes = get_disk_size(result.size_bytes);
   pb::AdminRequest::PublishDisk& publish = *request.mutable_publish_disk();
   publish.set_temporary_name(temporary_name);
   publish.set_name(options.name);
@@ -145,10 +150,13 @@ StatusOr<CopyResult> ExportSnapshot(const GlobalOptions& global, const ImageOpti
 }
 
 StatusOr<CopyResult> ExportImage(const GlobalOptions& global, const ImageOptions& options) {
-  PETAL_RETURN_IF_ERROR(FetchDisk(global, options.name.substr(0, options.name.find('@'))).status());
+  const size_t separator = options.name.find('@');
+  if (separator != std::string::npos)
+    PETAL_RETURN_IF_ERROR(ParseSnapshotName(options.name).status());
+  PETAL_RETURN_IF_ERROR(FetchDisk(global, options.name.substr(0, separator)).status());
   CatchInterruptions();
   const std::string temporary_name = MakeTemporaryName("export");
-  if (options.name.find('@') != std::string::npos) {
+  if (separator != std::string::npos) {
     return ExportSnapshot(global, options, options.name, temporary_name);
   }
   // Even a detached disk could be attached and written during the export.
@@ -193,6 +201,8 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   AddCopiesOption(command.GetApp(), [options](uint32_t count) { options->copy_count = count; });
   AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
                 "The size of FILE; a pipe needs it unless a partition table gives that size");
+  AddSizeOption(command.GetApp(), "--min-size", options->min_size,
+                "Make the disk at least this large; for a file, that also selects its slot count");
   CLI::Option* raw = command.GetApp().add_flag(
       "--raw", options->assume_raw,
       "Import the bytes unchanged, even if they look truncated or like another format");
@@ -203,7 +213,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   command.GetApp()
       .add_flag("--incremental", options->is_incremental,
                 "Apply FILE, from `disk export --since`, to the existing detached disk NAME")
-      ->excludes("--raw", "--format", "--expected-size", "--copies");
+      ->excludes("--raw", "--format", "--expected-size", "--min-size", "--copies");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     if (options->is_incremental) return RunIncrementalImport(global, options->path, options->name);
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(RemoveRequestId(global), *options));
