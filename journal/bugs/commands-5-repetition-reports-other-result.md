@@ -14,3 +14,4 @@
 `RepeatedDrainIsRefusedIfARecoveryCancelledIt` and `RepeatedDeviceDrainIsRefusedIfARecoveryCancelledIt`.
 
 The same tester saw `disk export vm@ FILE` print two lines, and it, `credential issue viewer a/b` and `bench --duration 0s` exit with 1 instead of 2.
+All three are now usage errors, which `test_argument_mistakes_exit_with_2` checks.

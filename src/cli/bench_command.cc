@@ -134,7 +134,7 @@ StatusOr<bench::BenchOptions> ResolveOptions(const BenchArguments& arguments,
     }
     options.start_at = std::chrono::round<Duration>(start_at);
   }
-  PETAL_RETURN_IF_ERROR(ValidateOptions(options));
+  PETAL_RETURN_IF_ERROR(MarkUsageError(ValidateOptions(options)));
   if (target.uris.empty()) {
     PETAL_ASSIGN_OR_RETURN(target.cluster, global.LoadCluster());
   }

@@ -15,4 +15,9 @@ inline Status MakeUsageError(std::string_view message) {
   return status;
 }
 
+// Returns `status` of a check of arguments, as a usage error if it has failed.
+inline Status MarkUsageError(const Status& status) {
+  return status.ok() ? status : MakeUsageError(GetMessage(status));
+}
+
 }  // namespace petal

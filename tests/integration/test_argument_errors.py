@@ -12,6 +12,9 @@ def test_argument_mistakes_exit_with_2(cluster, tmp_path):
         ("snapshot", "create", "vm"),
         ("server", "maintenance", "storage-0", "--duration", "1ms"),
         ("metadata-server", "replace", "127.0.0.1:1", "127.0.0.1:1"),
+        ("disk", "export", "vm@", tmp_path / "vm.raw"),
+        ("credential", "issue", "viewer", "a/b", "--output", tmp_path / "viewer.pem"),
+        ("bench", "--duration", "0s"),
         ("top", "--interval", "1ms"),
         ("cluster", "init", "--dir", new_directory, "--metadata-servers", "host:1,host:2"),
     ]

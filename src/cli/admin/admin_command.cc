@@ -60,9 +60,10 @@ std::string CheckPrintableName(const std::string& text) {
 
 StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name) {
   const size_t separator = name.find('@');
-  if (separator == std::string::npos) {
+  if (separator == std::string::npos || separator + 1 == name.size()) {
     return MakeUsageError(
-        fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
+        fmt::format("'{}' names no snapshot; use DISK@SNAPSHOT, such as {}@monday", name,
+                    name.substr(0, separator)));
   }
   pb::AdminRequest::CreateSnapshot parts;
   parts.set_disk(name.substr(0, separator));

@@ -32,7 +32,7 @@ Json DescribeCredential(const Identity& identity) {
 }
 
 Status IssueCredential(const GlobalOptions& global, const IssueOptions& options) {
-  PETAL_RETURN_IF_ERROR(ValidateName("credential", options.name));
+  PETAL_RETURN_IF_ERROR(MarkUsageError(ValidateName("credential", options.name)));
   PETAL_ASSIGN_OR_RETURN(const Authority authority, OpenAuthority(global));
   if (std::filesystem::exists(options.output_path)) {
     return absl::AlreadyExistsError(options.output_path + " already exists; use another --output");
