@@ -23,3 +23,6 @@ The cluster [tolerates any order](../clean-stops.md) of those two.
 **Tests.** `test_systemd_shutdown.py`, which CI skips, and `verify_units` in `test_package.py`.
 
 **Cost.** At boot, libvirt's daemon waits for the network and the gateway, and `libvirt-guests` also for the machine's storage server.
+
+**At boot.** An independent tester (a model) of the operator's tools found no cycle in the units. It noted that the gateway is ready before it has a leader, so a VM with a `libvirt-disk` can fail to start then.
+Waiting for a leader would hold up the boot of a host without one. The documents now say what the order gives.
