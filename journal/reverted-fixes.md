@@ -9,13 +9,14 @@ switched off in a development build of 0.7.0, at feature level 4. Without that s
 | [W34](bugs/w34-fill-erases-trim.md) | the tombstones of a fill | 5 of 100 | clone outage |
 | [W35](bugs/w35-fill-copies-abandoned-write.md) | the wait of a fill for abandoned blocks | 12 of 300 | clone outage |
 | [W36](bugs/w36-overtaken-read-is-merged.md) | the test of `is_started`, but not the invariant that then fails | 8 of 100 | stalled parent |
-| [W45](bugs/w45-return-drops-third-copy.md) | the choice of the moved slot, `WouldLoseHomes`, and the source of the copy count | **none** of 300, nor of 33 later ones with four servers | return during re-mirroring |
+| [W45](bugs/w45-return-drops-third-copy.md) | the choice of the moved slot, `WouldLoseHomes`, and the source of the copy count | 8 of 300, two of them among the first 100 | return to four servers |
 | [W57](bugs/w57-resumed-flatten-has-one-copy.md) | `MaySkipFill` | 6 of 100 | resumed request |
 | [W58](bugs/w58-repeated-zeroing-has-one-copy.md) | the rules of both the leader and the gateway | 9 of 300 | resumed request |
 
-W33, W34, W36 and W57 were each reverted alone at `481439ac`. The other three were reverted together, with the present episodes, and the failures were attributed by their disk.
+W33, W34, W36 and W57 were each reverted alone at `481439ac`. W35 and W58 were reverted together, and the failures were attributed by their disk. W45 was reverted alone at `3a6918aa`,
+with its present episode; only the 28 seeds that have that episode were run.
 
-- **W45** failed 6 of 600 seeds when the episodes of that draw ran directly after the creation of the disks. `FourServerCopyCountTest` remains its only reliable test.
+- **W45** needs a ring of four servers, and a return before the copies end. Unequal drives or older ring templates give a new disk only three, so a tenth of the seeds start with four equal servers.
 - **W36**, without the invariant too, failed 3 of 60 seeds that ran only the stalled parent: by a wrong read, or by an exception.
 - **[W53](bugs/w53-clone-detach-erases-watermarks.md)** needs two threads and real host memory, which the simulator lacks. No black-box run reboots a host.
   `test_detach_of_a_clone_on_another_thread_keeps_the_parents_witness` has real processes, and fails without the fix.
@@ -25,6 +26,7 @@ W33, W34, W36 and W57 were each reverted alone at `481439ac`. The other three we
 | attempt | why it caught nothing |
 |---|---|
 | W35 without a read between the takeover and the overwrite | An abandoned write that nobody has contradicted is a valid content of the snapshot. |
+| W45 as a rare episode at the end of a seed | Few seeds then have four servers, and their new disks often use three. It caught 0 of 300 seeds in one build, and 1 of 300 in another. |
 | W58 with a trim that reaches only the survivor | The fix of W61 copies that trim. The episode also abandons a write on the absent replica. |
 
 ## Limits

@@ -132,12 +132,12 @@ that no seed reaches or checks, and for which no defect is known.
 | exemption | verdict |
 |---|---|
 | At feature level 1, the metadata partition heals after the server's restart, and cuts no gateway if a disk is shared (`55cee46`). | It checks all that the episode of 0.4.0 checked, and more. It does excuse waits that P4 forbids, which are a known issue. It can also fail from that issue: 8 of 300 level-1 runs of the episode did, all with a cut gateway. At level 2, none of 800 did. In another 300 seeds with three such episodes each, 7 failed. All were waits: after healing, every request was answered, and both copies passed the checks. `KnownBugFailoverWaitsForTheMetadataPartition` shows the issue. |
-| The stall bound is 30 s while any drive is slow. | A known issue without a spare. It no longer covers a single fault with room for a spare. Of 600 runs with only slow drives and a bound of 6 s, 13 failed on two servers, and 3 beside another server's restart, which is now a known issue too. |
+| The stall bound is 30 s while any drive is slow. | A known issue without a spare. It no longer covers a single fault with room for a spare, also on small drives, or the slow drive of a retired server. With three slow drives in each of 112 seeds of small drives, 2 exceeded even 30 s, both on two servers. Of 600 runs with only slow drives and a bound of 6 s, 13 failed on two servers, and 3 beside another server's restart, which is now a known issue too. |
 | No command runs in the last phase of a metadata disaster, which always accepts data loss. | A coverage gap. [The bug](bugs/1.5-recovery-undoes-command.md) is fixed and has scenarios, and the seeds still reject lost data. |
 | The workload stops while the drives are filled and freed. | Justified: its writes and trims would change which requests need space. |
 | 50 ms pass after the race for space. | Now only below feature level 2, a known issue. |
 | A takeover heals the network if a second server has crashed. | Narrowed to clusters of two servers, which have no relay left. |
-| A cluster with a device at 94% gets another server; seeds with small drives accept any `ENOSPC` and mostly one copy. | Early `ENOSPC` and single copies on full devices are known issues. Overwrites in a full cluster are checked strictly. |
+| A cluster with a device at 94% gets another server; seeds with small drives accept `ENOSPC` from a third of a drive on, and mostly one copy. | They used to accept it at any fill. The lowest fill at a refusal in 1,200 seeds was 46%, and seeds 1 to 3,000 with small drives pass without an added server. Early `ENOSPC` and single copies on full devices are known issues. Overwrites in a full cluster are checked strictly. |
 | One gateway's reads are unordered; a revoked attachment aborts requests; one server holds one copy. | No promise says otherwise. |
 | Old images without a witness are excluded. | A known issue. |
 | Any request of a disk that was ever shared could abort. | [Narrowed](bugs/2.13-silent-shared-owner.md). |

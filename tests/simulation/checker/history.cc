@@ -30,7 +30,8 @@ History::Timestamp History::TakeTimestamp() {
           GetCoverageCounts()["client.unresolved_write"] +
               GetCoverageCounts()["simulator.metadata_recovery"],
           GetCoverageCounts()["client.read_refused"],
-          GetCoverageCounts()["client.read_during_unlink"]};
+          GetCoverageCounts()["client.read_during_unlink"],
+          measure_headroom_ ? measure_headroom_() : 0};
 }
 
 std::string History::GetOriginalName(const std::string& export_name) const {
@@ -189,6 +190,21 @@ bool History::FollowsAbortedWrite(const Request& read) const {
   });
 }
 
+bool History::MayLackSpace(const Request& write) const {
+  if (allowed_errors_.contains(StatusCode::kResourceExhausted)) return true;
+  if (!measure_headroom_) return false;
+  const uint64_t headroom = std::min(write.begin.headroom_bytes, write.end.headroom_bytes);
+  uint64_t written_bytes = 0;
+  for (const Request& other : std::span(requests_).subspan(1)) {
+    if (written_bytes >= headroom) break;
+    if (other.parameters.IsMutation() && other.parameters.kind != RequestKind::kWriteZeroes &&
+        other.end.tick > write.begin.tick) {
+      written_bytes += other.parameters.length;
+    }
+  }
+  return written_bytes >= headroom;
+}
+
 bool History::HasAbortCause(const Request& write) const {
   const bool overlaps_snapshot = std::ranges::any_of(snapshots_, [&](const auto& entry) {
     return entry.second.disk == sessions_[write.session_id].export_name &&
@@ -196,8 +212,7 @@ bool History::HasAbortCause(const Request& write) const {
   });
   const bool is_long_zeroing = write.parameters.kind == RequestKind::kWriteAllocatedZeroes &&
                                write.parameters.length > 4 * kMiB;
-  return overlaps_snapshot || is_long_zeroing ||
-         allowed_errors_.contains(StatusCode::kResourceExhausted) ||
+  return overlaps_snapshot || is_long_zeroing || MayLackSpace(write) ||
          write.begin.unresolved_write_count != write.end.unresolved_write_count;
 }
 
@@ -214,9 +229,9 @@ bool History::IsErrorAllowed(const Request& request, StatusCode code) {
     case StatusCode::kFailedPrecondition:
       if (request.parameters.offset % kBlockSize + request.parameters.length <= kBlockSize)
         return false;
-      [[fallthrough]];
-    case StatusCode::kResourceExhausted:
       return is_mutation && allowed_errors_.contains(code);
+    case StatusCode::kResourceExhausted:
+      return is_mutation && MayLackSpace(request);
     default:
       return allowed_errors_.contains(code);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <set>
@@ -38,6 +39,11 @@ class History {
   // Permits an error that only some faults justify: DataLoss, or one of the two for lack of space.
   void AllowError(StatusCode code) { allowed_errors_.insert(code); }
   void ForbidError(StatusCode code) { allowed_errors_.erase(code); }
+  // Permits ResourceExhausted, and the abort of a shared disk's write, if the writes in flight
+  // reach the result of `measure_headroom` at the start or the end of that request.
+  void AllowLackOfSpace(std::function<uint64_t()> measure_headroom) {
+    measure_headroom_ = std::move(measure_headroom);
+  }
 
   // A session is one Disk object. `export_name` is "DISK" or "DISK@SNAPSHOT".
   SessionId OpenSession(const std::string& gateway, const std::string& export_name);
@@ -74,6 +80,8 @@ class History {
     uint64_t refused_read_count = 0;
     // How often a read has stopped waiting for a segment of its parent, which no write touches.
     uint64_t unlinked_read_count = 0;
+    // See AllowLackOfSpace.
+    uint64_t headroom_bytes = 0;
   };
 
   struct Session {
@@ -108,6 +116,7 @@ class History {
   std::string GetOriginalName(const std::string& export_name) const;
   void Observe(RequestId id, uint64_t offset, ByteSpan data);
   bool FollowsAbortedWrite(const Request& read) const;
+  bool MayLackSpace(const Request& write) const;
   // Returns whether one of the documented causes applies to a write of a shared disk.
   bool HasAbortCause(const Request& write) const;
   bool IsErrorAllowed(const Request& request, StatusCode code);
@@ -138,6 +147,7 @@ class History {
   // For the original name of a restored disk, the one before.
   std::map<std::string, std::string> names_before_restore_;
   std::set<StatusCode> allowed_errors_;
+  std::function<uint64_t()> measure_headroom_;
   Status first_violation_;
 };
 

@@ -50,6 +50,8 @@ Status RunDrainServer(Run& run);
 Status RunExpulsion(Run& run);
 // At most once in a run.
 Status RunReturnDuringRemirroring(Run& run);
+// The same for each slot of a disk of four, as the first episode; see has_four_equal_servers.
+Status RunReturnToFourServers(Run& run);
 
 // In device_episodes.cc.
 Status RunDeviceReplacement(Run& run);

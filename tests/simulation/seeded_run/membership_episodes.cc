@@ -75,6 +75,31 @@ Status MonitorOtherCopies(Run& run, const std::string& name, const StorageNode& 
   return absl::OkStatus();
 }
 
+Status CreateThreeCopyDisk(Run& run, const std::string& name,
+                           std::initializer_list<int> slot_counts) {
+  constexpr uint64_t kSize = 2 * kMiB;
+  GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
+  PETAL_RETURN_IF_ERROR(
+      CreateAttachedDisk(run, name, gateway,
+                         fmt::format("size_bytes: {} copy_count: 3 slot_count: {}", kSize,
+                                     run.random.DrawOneOf(slot_counts))));
+  PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(gateway, name, {RequestKind::kWrite, 0, kSize}));
+  return run.cluster.WaitUntilHealthy();
+}
+
+// `node` fails, and returns while its slots of the three-copy disk `name` move.
+Status InterruptRemirroring(Run& run, const std::string& name, StorageNode& node) {
+  RecordFault("return during re-mirroring", node.GetName());
+  run.faults.Crash(node);
+  SetRepairLatency(run, 50ms);
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitForMark("metadata.move_slots", 130s));
+  run.simulation.RunFor(run.random.DrawDuration(0ms, 300ms));
+  node.Start();
+  PETAL_RETURN_IF_ERROR(MonitorOtherCopies(run, name, node, 5s));
+  SetRepairLatency(run, run.config.network.min_latency);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Status RunAddServer(Run& run) {
@@ -156,27 +181,24 @@ Status RunExpulsion(Run& run) {
 
 Status RunReturnDuringRemirroring(Run& run) {
   constexpr char kName[] = "remirrored";
-  constexpr uint64_t kSize = 2 * kMiB;
   PETAL_ASSIGN_OR_RETURN(const size_t server_count, CountUsableServers(run));
   if (server_count <= run.config.GetMaxCopyCount()) return absl::OkStatus();
-  GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
-  PETAL_RETURN_IF_ERROR(
-      CreateAttachedDisk(run, kName, gateway,
-                         fmt::format("size_bytes: {} copy_count: 3 slot_count: {}", kSize,
-                                     run.random.DrawOneOf({4, 4, 6}))));
-  PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(gateway, kName, {RequestKind::kWrite, 0, kSize}));
-  PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  PETAL_RETURN_IF_ERROR(CreateThreeCopyDisk(run, kName, {4, 4, 6}));
   PETAL_ASSIGN_OR_RETURN(const auto servers, ListSegmentServers(run, kName));
-  StorageNode& node = *run.random.DrawElement(run.random.DrawElement(servers));
-  RecordFault("return during re-mirroring", node.GetName());
-  run.faults.Crash(node);
-  SetRepairLatency(run, 50ms);
-  PETAL_RETURN_IF_ERROR(run.cluster.WaitForMark("metadata.move_slots", 130s));
-  run.simulation.RunFor(run.random.DrawDuration(0ms, 300ms));
-  node.Start();
-  PETAL_RETURN_IF_ERROR(MonitorOtherCopies(run, kName, node, 5s));
-  SetRepairLatency(run, run.config.network.min_latency);
-  return absl::OkStatus();
+  return InterruptRemirroring(run, kName, *run.random.DrawElement(run.random.DrawElement(servers)));
+}
+
+Status RunReturnToFourServers(Run& run) {
+  constexpr char kName[] = "four-servers";
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  PETAL_RETURN_IF_ERROR(CreateThreeCopyDisk(run, kName, {4}));
+  for (size_t index = 0; index < 4; ++index) {
+    // An earlier return can have left the ring with three servers.
+    PETAL_ASSIGN_OR_RETURN(const auto servers, ListSegmentServers(run, kName));
+    PETAL_RETURN_IF_ERROR(InterruptRemirroring(run, kName, *servers[index].front()));
+    PETAL_RETURN_IF_ERROR(run.Stabilize());
+  }
+  return run.CompareCopies();
 }
 
 }  // namespace petal

@@ -11,15 +11,26 @@ constexpr uint64_t kMaxSegmentCount = 8;
 
 bool SelectAll(const GatewayNode&, const Disk&) { return true; }
 
-bool HasSlowDrive(const StorageNode& node) {
-  return std::ranges::any_of(node.GetDrives(), [](SimulatedDrive* drive) {
+bool HasSlowDrive(const StorageNode* node) {
+  return std::ranges::any_of(node->GetDrives(), [](SimulatedDrive* drive) {
     return drive->GetOptions().max_latency > DriveOptions().max_latency;
   });
 }
 
-}  // namespace
-
-namespace {
+// A tenth of the seeds get four equal servers, whose slots move before their expulsion.
+RunConfig UseFourEqualServers(RunConfig config, uint64_t seed) {
+  ClusterConfig& cluster = config.cluster;
+  if (seed % 10 != 4 || config.has_small_drives ||
+      cluster.cluster.max_feature_level < kFeatureLevelV06) {
+    return config;
+  }
+  config.has_four_equal_servers = true;
+  config.three_copy_probability = std::max(config.three_copy_probability, 0.3);
+  cluster.storage_count = 4;
+  cluster.min_drive_count = cluster.max_drive_count;
+  cluster.cluster.timing.expulsion_timeout = 10min;
+  return config;
+}
 
 // A third of the seeds page their indexes, half of them with a cache that keeps no leaf.
 RunConfig ShrinkIndexMemory(RunConfig config, uint64_t seed) {
@@ -36,12 +47,29 @@ RunConfig ShrinkIndexMemory(RunConfig config, uint64_t seed) {
 Run::Run(uint64_t seed, FeatureLevel feature_level)
     : simulation(seed),
       random(simulation.GetRandom()),
-      config(ShrinkIndexMemory(RunConfig::Draw(random, feature_level), seed)),
+      config(ShrinkIndexMemory(UseFourEqualServers(RunConfig::Draw(random, feature_level), seed),
+                               seed)),
       cluster(simulation, config.cluster),
       io_workload(simulation, cluster),
       admin_workload(simulation, cluster),
       faults(simulation, cluster, config.network) {
-  if (config.has_small_drives) cluster.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  if (config.has_small_drives)
+    cluster.GetHistory().AllowLackOfSpace([this] { return MeasureHeadroom(); });
+}
+
+uint64_t Run::MeasureHeadroom() {
+  uint64_t min_headroom = UINT64_MAX;
+  for (const StorageNode& node : cluster.GetStorageNodes()) {
+    uint64_t& headroom = last_headrooms.try_emplace(&node, UINT64_MAX).first->second;
+    // A server with small drives has only one.
+    for (const BlockStore* store : node.GetStores()) {
+      const StoreUsage usage = store->GetUsage();
+      const uint64_t limit = usage.capacity_bytes / 3;
+      headroom = limit - std::min(limit, usage.used_bytes);
+    }
+    min_headroom = std::min(min_headroom, headroom);
+  }
+  return min_headroom;
 }
 
 void Run::StartLoad() {
@@ -212,9 +240,10 @@ Status Run::SubmitAndWait(ExportFilter filter, Duration timeout,
     return requests.empty();
   };
   // Without a spare, and in a sealed change, requests wait for many operations of a slow drive.
+  const std::vector<StorageNode*> nodes = faults.ListStorageNodes();
   const bool can_bypass =
-      has_single_fault && faults.ListStorageNodes().size() >= 3 && !config.has_small_drives;
-  if (!can_bypass && std::ranges::any_of(cluster.GetStorageNodes(), HasSlowDrive))
+      has_single_fault && nodes.size() >= 3 && (!config.has_small_drives || MeasureHeadroom() != 0);
+  if (!can_bypass && std::ranges::any_of(nodes, HasSlowDrive))
     timeout = SimulatedCluster::kRequestTimeout;
   if (simulation.RunUntil(is_done, timeout)) return absl::OkStatus();
   return absl::DeadlineExceededError(

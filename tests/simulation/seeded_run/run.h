@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <set>
 
 #include "simulation/seeded_run/admin_workload.h"
@@ -78,6 +79,8 @@ struct Run {
   Simulation simulation;
   Random& random;
   const RunConfig config;
+  // For MeasureHeadroom, which the destructor of `cluster` can still call.
+  std::map<const StorageNode*, uint64_t> last_headrooms;
   SimulatedCluster cluster;
   IoWorkload io_workload;
   AdminWorkload admin_workload;
@@ -88,6 +91,10 @@ struct Run {
   bool has_single_fault = false;
 
  private:
+  // Returns the bytes that the fullest drive can take until a third of it is used. Large slots can
+  // lower the usable capacity to about 45% of each drive. A stopped server keeps its last value.
+  uint64_t MeasureHeadroom();
+
   // Calls `submit` for each selected export, and waits for all its requests up to those submitted.
   Status SubmitAndWait(ExportFilter filter, Duration timeout,
                        absl::FunctionRef<void(GatewayNode&, const Disk&)> submit);

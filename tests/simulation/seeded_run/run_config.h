@@ -15,6 +15,8 @@ struct RunConfig {
   bool has_small_drives = false;
   // The ring of each log has the same share of its drive as on a 4 TB device.
   bool has_large_device_log_share = false;
+  // The first disk's ring then has four servers, of which a misplaced return can leave two.
+  bool has_four_equal_servers = false;
   size_t episode_count = 0;
   // The chance that a new or converted disk gets three copies.
   double three_copy_probability = 0;

@@ -120,6 +120,8 @@ Status RunRareRace(Run& run) {
 std::vector<Episode> DrawEpisodes(Run& run) {
   const std::vector<Episode> swarm = DrawSwarm(run.random, kEpisodes);
   std::vector<Episode> episodes = {{"create disks", CreateDisks}};
+  if (run.config.has_four_equal_servers)
+    episodes.insert(episodes.begin(), {"return to four servers", RunReturnToFourServers});
   const uint64_t clone_count = run.random.DrawOneOf({0, 0, 0, 1, 2});
   episodes.insert(episodes.end(), clone_count, {"clone creation", RunCloneCreation});
   if (run.config.has_small_drives) episodes.push_back({"full logs", RunFullLogs});

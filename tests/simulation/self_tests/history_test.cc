@@ -423,6 +423,16 @@ TEST_F(HistoryTest, RejectsEffectOfRefusedWrite) {
   EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
 }
 
+TEST_F(HistoryTest, RejectsLackOfSpaceWhileTheWritesInFlightFit) {
+  history_.AllowLackOfSpace([] { return 2 * kBlockSize; });
+  const RequestId concurrent_id = BeginWrite(first_, kBlockSize);
+  history_.EndRequest(BeginWrite(first_), absl::ResourceExhaustedError("full"));
+  history_.EndRequest(concurrent_id, Status());
+  EXPECT_EQ(GetViolation(), "");
+  history_.EndRequest(BeginWrite(first_), absl::ResourceExhaustedError("full"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error"));
+}
+
 TEST_F(HistoryTest, RejectsHoleOverData) {
   Write(first_, kBlockSize);
   const auto report_hole = [&](uint64_t length) {
