@@ -12,4 +12,4 @@ A [void lease](km7-clock-lag.md) or an unlink of the parent still restarts a rea
 
 **Cost.** A read of several stripes records its finished parts. The saved state includes the buffers of overtaken reads.
 
-**Test.** `OvertakenReadHandoverTest`. Its cases for reads fail without the fix; those for queries check that the saved result has no false hole.
+**Test.** `OvertakenReadHandoverTest`. All its cases fail without the fix. The checker accepts "allocated" for any block, so those for queries also require the holes that the later write fills.

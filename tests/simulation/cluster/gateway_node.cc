@@ -106,6 +106,7 @@ StatusCallback GatewayNode::BindCompletion(RequestId id) {
 Disk::ExtentsCallback GatewayNode::BindExtentsCompletion(RequestId id) {
   return [this, id](const auto& extents) {
     history_.EndExtentsRequest(id, extents);
+    if (extents.ok()) last_extents_ = *extents;
     FinishRequest(id, extents.status());
   };
 }

@@ -44,6 +44,9 @@ class GatewayNode final : public SimulatedNode {
   // Returns whether `block` holds the bytes that a pending write stores in one of its blocks.
   bool MatchesPendingWrite(ByteSpan block) const;
 
+  // The result of the last successful kGetExtents request.
+  const std::vector<DiskExtent>& GetLastExtents() const { return last_extents_; }
+
   // Replaces the running client by a successor, shortly, unless it has no state to pass on.
   void StartHandover() { instance_->tasks.Spawn(HandOver()); }
   // Returns whether the process runs, and neither has a handover in progress nor repeats them.
@@ -99,6 +102,7 @@ class GatewayNode final : public SimulatedNode {
   std::vector<uint64_t> exited_instance_ids_;
   std::optional<bool> proves_exits_;
   UpdatePosition last_update_;
+  std::vector<DiskExtent> last_extents_;
   std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
       std::make_shared<SimulatedWatermarkStore>();
   const std::shared_ptr<ServerAddressCache> known_servers_ = std::make_shared<ServerAddressCache>();

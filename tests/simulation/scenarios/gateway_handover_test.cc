@@ -106,6 +106,18 @@ TEST_P(OvertakenReadHandoverTest, ResultExcludesTheLaterWrites) {
   for (StorageNode* node : {left_, right_}) node->GetProcess().Resume();
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return GetGateway(1).ListPendingRequests().empty(); }, 10s));
+  if (kind == RequestKind::kGetExtents) {
+    // The History accepts "allocated" for any block. The later write has filled both holes.
+    std::vector<std::pair<uint64_t, uint64_t>> holes;
+    uint64_t position = offset;
+    for (const DiskExtent& extent : GetGateway(1).GetLastExtents()) {
+      if (!extent.is_allocated) holes.emplace_back(position, extent.length);
+      position += extent.length;
+    }
+    EXPECT_THAT(holes,
+                testing::ElementsAre(testing::Pair(kStripeSize + 4 * kBlockSize, 2 * kBlockSize),
+                                     testing::Pair(kStripeSize + 8 * kBlockSize, 2 * kBlockSize)));
+  }
   ASSERT_OK(ReadExports());
 }
 
