@@ -21,4 +21,5 @@ and no other can take a backup, even a deletion reports `unavailable`; it still 
 
 **Tests.** `CommandConfirmationTest` and `FullDeviceConfirmationTest`. `MetadataRecoveryKeepsAParentSnapshotThatOnlyItsCloneKnows` relied on the bug, and now stops every other server.
 `RestartWithARecentImageOfAnIdleSegmentIsNotTrusted` no longer waits for the success of its commands, during which the leader heard the counter that it must miss.
-`RefusedTrimAndLaterWritesWaitForASecondCopy` depended on the size of the spare's log modulo a block, which the reserved block changed. It now repeats its trims until the overwrite makes no room for the refused one.
+`RefusedTrimAndLaterWritesWaitForASecondCopy` depended on the size of the spare's log modulo a block, which the reserved block changed. It now overwrites only the segment whose part of the trim is refused, which must wait.
+`UnconfirmedCommandTest` checks the error and the effect of a command that one server stores, and `KnownBugDeletionBesideFullDevicesReportsAFailure` shows the cost. The client repeats an `unavailable` command until its timeout.

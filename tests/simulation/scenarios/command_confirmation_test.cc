@@ -1,3 +1,7 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "protocol/admin_client.h"
 #include "simulation/scenarios/recovery_scenario.h"
 #include "storage/blob_table.h"
 
@@ -82,12 +86,55 @@ TEST_F(FullDeviceConfirmationTest, CommandSurvivesBesideDevicesThatRefuseRepair)
   ASSERT_OK(ShowRenamedDisk());
 }
 
-TEST_F(FullDeviceConfirmationTest, CommandThatNoSecondServerStoresDoesNotSucceed) {
-  ASSERT_NO_FATAL_FAILURE(FillOtherServers(1));
-  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
-  ListReplicas("current").front()->PowerOff();
-  simulation_.RunFor(5s);
-  EXPECT_FALSE(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'renamed'").ok());
+// Only one running server can store the result of a command on the disk.
+class UnconfirmedCommandTest : public FullDeviceConfirmationTest {
+ protected:
+  static constexpr char kReason[] =
+      "the change is committed, but no storage server has confirmed it, or only one of two";
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(FullDeviceConfirmationTest::SetUp());
+    ASSERT_NO_FATAL_FAILURE(FillOtherServers(1));
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    stopped_home_ = ListReplicas("current").front();
+    stopped_home_->PowerOff();
+    simulation_.RunFor(5s);
+  }
+
+  // Unlike SimulatedCluster::CallAdmin, returns the client's own error after its timeout.
+  Status CallWithTimeout(const std::string& action, const std::string& fields) {
+    std::optional<Status> result;
+    TaskScope scope;
+    scope.Spawn(SendRequest(MakeAdminRequest(action, fields), result));
+    simulation_.RunUntil([&] { return result.has_value(); }, 1min);
+    return result.value_or(absl::InternalError("the client has exceeded its timeout"));
+  }
+
+  StorageNode* stopped_home_ = nullptr;
+
+ private:
+  Task<> SendRequest(pb::AdminRequest request, std::optional<Status>& result) {
+    SimulatedProcess& process = cluster_.GetAdminProcess();
+    const auto response = co_await CallAdmin(process, process.GetNetwork(),
+                                             cluster_.GetConfig().cluster, request, 30s);
+    result = response.status();
+  }
+};
+
+TEST_F(UnconfirmedCommandTest, CommandThatNoSecondServerStoresDoesNotSucceed) {
+  const Status status = CallWithTimeout("rename_disk", "name: 'disk' new_name: 'renamed'");
+  EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
+  EXPECT_THAT(GetMessage(status), testing::StartsWith(kReason));
+  ASSERT_OK(ShowRenamedDisk());
+  stopped_home_->Start();
+  ASSERT_OK(CallWithTimeout("rename_disk", "name: 'renamed' new_name: 'disk'"));
+}
+
+// A deletion must work at any fill.
+TEST_F(UnconfirmedCommandTest, KnownBugDeletionBesideFullDevicesReportsAFailure) {
+  const Status status = CallWithTimeout("delete_disk", "name: 'disk'");
+  ASSERT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'").status().code(), StatusCode::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), kReason);
 }
 
 class HungServerConfirmationTest : public RecoveryScenario {

@@ -178,24 +178,24 @@ TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
 TEST_F(RefusedTombstoneTest, RefusedTrimAndLaterWritesWaitForASecondCopy) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
-  // One block of each segment. More replaced blocks would enlarge the spare's log for a while.
-  constexpr DiskRequest kOverwrite{RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize};
+  // A trim reaches the spare of segment 1 last, so that part is always refused. A write of segment
+  // 0 could add a block to the log of the same device, in which the trim would fit.
+  constexpr DiskRequest kOverwrite{RequestKind::kWrite, kStripeSize, kBlockSize};
   StorageNode& killed = KillServerOfThinDisk();
   // The spare first gains space by trimming its change log.
   do {
     GetCoverageCounts().erase("blockstore.tombstones_refused");
     ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
     simulation_.RunFor(10s);
-    if (trim_result_.has_value()) continue;
-    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kRead, 0, kMiB}, 1s));
-    // The overwrite of the other segment can add a block to the spare's log, in which the trim
-    // fits.
-    const Status status = cluster_.RunRequest(GetGateway(0), "thin", kOverwrite, 3s);
-    ASSERT_EQ(trim_result_, status.ok() ? std::optional(status) : std::nullopt);
   } while (trim_result_.has_value());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kRead, 0, kMiB}, 1s));
+  ASSERT_EQ(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite, 3s).code(),
+            StatusCode::kDeadlineExceeded);
+  ASSERT_EQ(trim_result_, std::nullopt);
   killed.Start();
   ASSERT_TRUE(simulation_.RunUntil([&] { return trim_result_ == absl::OkStatus(); }, 5s));
-  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin",
+                                {RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize}));
 }
 
 // The gateway does not ask for the extents of a trim of this size.
