@@ -7,10 +7,19 @@
 **Cause.** All buffers of a thread are copied into one protobuf message.
 
 **Fix.** Payloads of 64 KiB or more are copied once, into a memory file that the successor maps.
+The old process makes that copy before the pause, in steps between which it serves. The data of such a write never changes, so the pause only looks up its offset, by the request's address, ID and start time.
+The successor gets only copies, so its failure cannot damage the writes that the old process then continues.
 
-**Open.** The pause still includes that one copy: 4.9 s for 2 GiB on a saturated machine. The expected failure is `test_pause_copies_no_payload_of_waiting_writes`.
-Without that copy, every large payload would have to be received into shared memory, and a successor that fails before the commit could damage the writes that the old process then continues. That was not attempted.
+**Rejected.** Refusing the handover would break H1, which holds beside an unavailable segment. Receiving every large payload into shared memory would change the IO path.
 
-**Cost.** None.
+Beside 64 waiting writes of 32 MiB, in two handovers each at a load average of 140 on 32 cores:
 
-**Test.** `test_handover_message_excludes_the_payload_of_waiting_writes`. It checks the size of the message, because the failure needs 2 GiB.
+| copy | pause (ms) | longest `FLUSH` of another disk (ms) | handover (s) |
+|---|---|---|---|
+| in the pause | 704, 1,027 | 710, 1,039 | 1.2, 2.0 |
+| before it | 12, 12 | 81, 123 | 1.9, 2.5 |
+
+**Cost.** The copy of a write that ends before the pause stays in memory until the successor has finished the other copied writes. Writes that arrive during the copy are still copied in the pause.
+
+**Tests.** `test_handover_payloads.py`. Its `test_pause_copies_no_payload_of_waiting_writes` was an expected failure that limited the size of the memory file, which does not show when it was filled.
+It now reads both amounts from the log, and checks the data after two handovers.

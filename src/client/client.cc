@@ -119,6 +119,12 @@ class ClientNode final : public Client,
     return petal::ConnectToServers(context_, addresses);
   }
 
+  std::vector<WritePayload> ListPayloads() override {
+    std::vector<WritePayload> payloads;
+    for (const auto& [id, session] : sessions_.GetSessions()) session.ListPayloads(payloads);
+    return payloads;
+  }
+
   void SetPayloadStore(PayloadStore* store) override { context_.SetPayloadStore(store); }
 
   void SaveState(pb::SavedClient& saved) override {

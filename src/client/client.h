@@ -128,6 +128,8 @@ class Client : public DiskDirectory {
   // Returns Unavailable while a connection is still being opened; call it again until then. Fails
   // with another code if every connection has failed, and a server has refused one.
   virtual Status ConnectToServers(const std::vector<std::string>& addresses) = 0;
+  // Those that SaveState would pass to the PayloadStore, and that cannot change before then.
+  virtual std::vector<WritePayload> ListPayloads() = 0;
   // SaveState and RestoreState use `store`, unless it is null.
   virtual void SetPayloadStore(PayloadStore* store) = 0;
   // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once

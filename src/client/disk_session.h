@@ -73,6 +73,7 @@ class DiskSession {
 
   // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.
   void SaveState(pb::SavedSession& saved) const;
+  void ListPayloads(std::vector<WritePayload>& payloads) const { pipeline_.ListPayloads(payloads); }
   void RestoreState(pb::SavedSession& saved);
   void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,
                     Requester* requester) {

@@ -107,13 +107,12 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
            !client_->GetHeldNames().empty();
   }
 
-  void SaveState(SavedFiles& files, pb::SavedGateway& saved) override {
-    PayloadFile payloads;
+  void SaveState(SavedFiles& files, PayloadFile& payloads, pb::SavedGateway& saved) override {
     client_->SetPayloadStore(&payloads);
     // It comes first, because it runs callbacks of the connections.
     client_->SaveState(*saved.mutable_client());
     client_->SetPayloadStore(nullptr);
-    saved.set_payload_file(files.AdoptFile(payloads.TakeFile()));
+    saved.set_payload_file(files.AddFile(payloads.GetFile().Get()));
     saved.set_listener_file(files.AddFile(listener_descriptor_));
     endpoints_->SaveState(files, saved);
     server_.SaveConnections(files, saved);

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "client/client.h"
 #include "gateway/gateway_threads.h"
+#include "gateway/payload_file.h"
 #include "gateway/saved_files.h"
 #include "gateway/socket_directory.h"
 #include "runtime/tls/tls_network.h"
@@ -55,7 +56,7 @@ class Gateway {
   // A connection is in a short-lived state that SaveState omits, such as a TLS handshake.
   virtual bool HasTransientConnections() const = 0;
   // The gateway stays usable, but `saved` is outdated once its event loop has continued.
-  virtual void SaveState(SavedFiles& files, pb::SavedGateway& saved) = 0;
+  virtual void SaveState(SavedFiles& files, PayloadFile& payloads, pb::SavedGateway& saved) = 0;
   // Has no effect outside the process. Afterwards, even after an error, the event loop may continue
   // and the gateway may be destroyed only if ResumeRestoredRequests has been called.
   virtual Status RestoreState(pb::SavedGateway& saved, ReceivedFiles& files) = 0;

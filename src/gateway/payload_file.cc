@@ -15,14 +15,29 @@ constexpr uint64_t kPayloadAlignment = 64 * kKiB;
 
 }  // namespace
 
-std::optional<uint64_t> PayloadFile::SavePayload(ByteSpan data) {
+std::optional<uint64_t> PayloadFile::SavePayload(const WritePayload& payload) {
+  const ByteSpan data = payload.data;
   if (data.size() < kPayloadAlignment) return std::nullopt;
+  const std::tuple key(payload.request, payload.request_id, payload.start_time);
+  if (const auto entry = offsets_.find(key); entry != offsets_.end()) return entry->second;
   if (!file_.IsOpen()) file_ = FileDescriptor(memfd_create("petal-payloads", MFD_CLOEXEC));
   const uint64_t offset = DivideRoundingUp(size_, kPayloadAlignment) * kPayloadAlignment;
   if (pwrite(file_.Get(), data.data(), data.size(), static_cast<off_t>(offset)) != std::ssize(data))
     return std::nullopt;
   size_ = offset + data.size();
+  copied_bytes_ += data.size();
+  offsets_.emplace(key, offset);
   return offset;
+}
+
+bool PayloadFile::SavePayloadsBefore(std::span<const WritePayload> payloads, Time end_time,
+                                     uint64_t byte_limit) {
+  const uint64_t initial_bytes = copied_bytes_;
+  for (const WritePayload& payload : payloads) {
+    if (payload.start_time < end_time) SavePayload(payload);
+    if (copied_bytes_ - initial_bytes >= byte_limit) return true;
+  }
+  return false;
 }
 
 Status PayloadFile::MapFile(const FileDescriptor& file) {

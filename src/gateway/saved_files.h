@@ -16,13 +16,7 @@ struct SavedFiles {
     return static_cast<uint32_t>(descriptors.size());
   }
 
-  // As AddFile, for a file that has no other owner.
-  uint32_t AdoptFile(FileDescriptor file) {
-    return AddFile(owned_files.emplace_back(std::move(file)).Get());
-  }
-
   std::vector<int> descriptors;
-  std::vector<FileDescriptor> owned_files;
 };
 
 // The same files in the successor process.

@@ -62,6 +62,9 @@ class RequestPipeline {
 
   // See Client::SaveState and the methods that follow it. Defined in saved_pipeline.cc.
   void SaveState(pb::SavedPipeline& saved) const;
+  void ListPayloads(std::vector<WritePayload>& payloads) const {
+    stages_.pool.ListPayloads(payloads);
+  }
   void RestoreState(pb::SavedPipeline& saved);
   Request& GetRestoredRequest(DiskRequestId id) { return stages_.pool.GetRestoredRequest(id); }
   void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,

@@ -35,6 +35,7 @@ class RequestPool {
   // Defined in saved_pipeline.cc.
   void SaveState(const std::set<const Request*>& requests_with_segment_writes,
                  pb::SavedPipeline& saved) const;
+  void ListPayloads(std::vector<WritePayload>& payloads) const;
   void RestoreState(pb::SavedPipeline& saved);
   Request& GetRestoredRequest(DiskRequestId id) { return *restored_requests_.at(id); }
   // Returns the admitted reads of snapshots, which are in no queue.

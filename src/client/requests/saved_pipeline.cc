@@ -69,6 +69,10 @@ ByteSpan FindSegmentWriteData(const pb::SavedSegmentWrite& saved, const Request&
   return ByteSpan(request.edge_blocks).subspan(saved.edge_blocks_offset(), length);
 }
 
+WritePayload GetPayload(const Request& request) {
+  return {&request, request.id, request.start_time, request.write_data};
+}
+
 void SaveRequest(const Request& request, bool has_segment_writes, PayloadStore* payloads,
                  pb::SavedRequest& saved) {
   saved.set_id(request.id);
@@ -80,7 +84,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, PayloadStore* 
   saved.set_length(request.length);
   saved.set_layer(request.layer);
   const bool has_result = request.is_merged && !request.IsWrite();
-  if (const auto offset = payloads ? payloads->SavePayload(request.write_data) : std::nullopt) {
+  if (const auto offset = payloads ? payloads->SavePayload(GetPayload(request)) : std::nullopt) {
     saved.set_payload_offset(*offset);
     saved.set_payload_length(request.write_data.size());
   } else {
@@ -188,6 +192,15 @@ void RequestPool::SaveState(const std::set<const Request*>& requests_with_segmen
     if (!request->IsSavable()) continue;
     SaveRequest(*request, requests_with_segment_writes.contains(request),
                 context_.GetPayloadStore(), *saved.add_requests());
+  }
+}
+
+void RequestPool::ListPayloads(std::vector<WritePayload>& payloads) const {
+  for (const Request* request : requests_.ListUsedObjects()) {
+    // A merge replaces the data of a write within one block.
+    if (request->IsSavable() && request->kind == Request::Kind::kWrite &&
+        request->length > kBlockSize)
+      payloads.push_back(GetPayload(*request));
   }
 }
 

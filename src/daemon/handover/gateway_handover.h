@@ -46,8 +46,11 @@ class GatewayHandover final : public ProcessHandover {
   Status RestoreThreads(const pb::HandoverMessage::State& state, std::span<FileDescriptor> files);
 
   pb::HandoverMessage BuildOffer();
-  Status HandOver(HandoverChannel& channel);
-  Status SendState(HandoverChannel& channel);
+  // `payloads` has an element for each thread.
+  Status HandOver(HandoverChannel& channel, std::span<PayloadFile> payloads);
+  // Copies the data of the unfinished writes in steps, between which the threads serve.
+  Status CopyPayloads(HandoverChannel& channel, std::span<PayloadFile> payloads);
+  Status SendState(HandoverChannel& channel, std::span<PayloadFile> payloads);
 
   const std::string cluster_id_;
   const GatewayConfig config_;

@@ -18,6 +18,11 @@ namespace {
 
 // The gateway still serves while its successor prepares.
 constexpr Duration kPreparationTimeout = 20s;
+// The pause copies the payloads that are left then. The successor waits for 30 s.
+constexpr Duration kPayloadCopyTimeout = 20s;
+// A step of that copy ends with the payload that reaches this size.
+constexpr uint64_t kPayloadStepBytes = 8 * kMiB;
+constexpr Duration kPayloadStepInterval = 2ms;
 // Afterwards, a connection that is still in its TLS handshake is closed.
 constexpr Duration kTransientConnectionTimeout = 2s;
 // The longest stall that a successor which hangs can cause.
@@ -33,9 +38,17 @@ Status CheckThreadSavable(int /*thread_index*/, Gateway& gateway) {
                                            : absl::OkStatus();
 }
 
+uint64_t SumCopiedBytes(std::span<const PayloadFile> payloads) {
+  uint64_t byte_count = 0;
+  for (const PayloadFile& file : payloads) byte_count += file.GetCopiedBytes();
+  return byte_count;
+}
+
 }  // namespace
 
 bool GatewayHandover::ServeSuccessor(const FileDescriptor& stop_signals) {
+  // After a failure, their memory is freed only once the threads run again.
+  std::vector<PayloadFile> payloads(threads_.size());
   const auto serve_connection = [&]() -> Status {
     FileDescriptor socket(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket.IsOpen()) {
@@ -45,7 +58,7 @@ bool GatewayHandover::ServeSuccessor(const FileDescriptor& stop_signals) {
     }
     PETAL_ASSIGN_OR_RETURN(auto channel,
                            HandoverChannel::Create(std::move(socket), stop_signals.Get()));
-    return HandOver(channel);
+    return HandOver(channel, payloads);
   };
   const Status status = serve_connection();
   if (status.ok()) return true;
@@ -76,16 +89,18 @@ pb::HandoverMessage GatewayHandover::BuildOffer() {
   return message;
 }
 
-Status GatewayHandover::HandOver(HandoverChannel& channel) {
+Status GatewayHandover::HandOver(HandoverChannel& channel, std::span<PayloadFile> payloads) {
   PETAL_RETURN_IF_ERROR(channel.SendMessage(BuildOffer()));
   PETAL_ASSIGN_OR_RETURN(
       auto prepared, channel.ReceiveMessage(pb::HandoverMessage::kPrepared, kPreparationTimeout));
   if (prepared.files.size() != 1) return absl::DataLossError("the successor sent no pidfd");
   const ProcessHandle successor(std::move(prepared.files.front()));
 
+  PETAL_RETURN_IF_ERROR(CopyPayloads(channel, payloads));
+  const uint64_t early_bytes = SumCopiedBytes(payloads);
   PETAL_RETURN_IF_ERROR(PauseWhenAvailable(kTransientConnectionTimeout, CheckThreadSavable));
   const Time pause_time = std::chrono::steady_clock::now();
-  Status status = SendState(channel);
+  Status status = SendState(channel, payloads);
   if (status.ok())
     status = channel.ReceiveMessage(pb::HandoverMessage::kRestored, kRestoreTimeout).status();
   pb::HandoverMessage commit;
@@ -97,17 +112,40 @@ Status GatewayHandover::HandOver(HandoverChannel& channel) {
     return status;
   }
   sd_notify(/*unset_environment=*/0, fmt::format("MAINPID={}", channel.GetPeerProcessId()).c_str());
-  spdlog::info("handed over to process {} after a pause of {:.1f} ms", channel.GetPeerProcessId(),
-               ToSeconds(std::chrono::steady_clock::now() - pause_time) * std::milli::den);
+  spdlog::info(
+      "handed over to process {} after a pause of {:.1f} ms; copied {} bytes of writes before the "
+      "pause, and {} in it",
+      channel.GetPeerProcessId(),
+      ToSeconds(std::chrono::steady_clock::now() - pause_time) * std::milli::den, early_bytes,
+      SumCopiedBytes(payloads) - early_bytes);
   return status;
 }
 
-Status GatewayHandover::SendState(HandoverChannel& channel) {
+Status GatewayHandover::CopyPayloads(HandoverChannel& channel, std::span<PayloadFile> payloads) {
+  // Writes that start after the first step are left to the pause, or a busy gateway would never
+  // finish.
+  std::vector<Time> end_times(threads_.size(), Time::max());
+  const auto copy_step = [&](int index, Gateway& gateway) {
+    end_times[index] = std::min(end_times[index], threads_[index].loop->GetTime());
+    return payloads[index].SavePayloadsBefore(gateway.GetClient().ListPayloads(), end_times[index],
+                                              kPayloadStepBytes)
+               ? absl::UnavailableError("further payloads remain")
+               : absl::OkStatus();
+  };
+  const Time deadline = std::chrono::steady_clock::now() + kPayloadCopyTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (PausedThreads(threads_).RunJob(copy_step).ok()) break;
+    PETAL_RETURN_IF_ERROR(channel.WaitWithoutMessage(kPayloadStepInterval));
+  }
+  return absl::OkStatus();
+}
+
+Status GatewayHandover::SendState(HandoverChannel& channel, std::span<PayloadFile> payloads) {
   std::vector<SavedFiles> thread_files(threads_.size());
   std::vector<FileDescriptor> state_files(threads_.size());
   PETAL_RETURN_IF_ERROR(paused_threads_->RunJob([&](int index, Gateway& gateway) {
     ArenaMessage<pb::SavedGateway> saved;
-    gateway.SaveState(thread_files[index], *saved);
+    gateway.SaveState(thread_files[index], payloads[index], *saved);
     PETAL_ASSIGN_OR_RETURN(state_files[index], WriteMessageFile(*saved));
     thread_files[index].AddFile(state_files[index].Get());
     return absl::OkStatus();
@@ -115,7 +153,7 @@ Status GatewayHandover::SendState(HandoverChannel& channel) {
   PETAL_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::Open(getpid()));
   std::vector files = {process.GetFile().Get(), instance_lock_.Get(), listener_.Get()};
   pb::HandoverMessage message;
-  for (const auto& [descriptors, owned_files] : thread_files) {
+  for (const auto& [descriptors] : thread_files) {
     message.mutable_state()->add_thread_file_counts(descriptors.size());
     files.insert(files.end(), descriptors.begin(), descriptors.end());
   }

@@ -18,6 +18,8 @@ namespace {
 constexpr int kMessageFileBlockSize = 128 * kKiB;
 constexpr Duration kHandoverSendTimeout = 1s;
 
+Status MakeEndedError() { return absl::AbortedError("the other process has ended the handover"); }
+
 }  // namespace
 
 StatusOr<FileDescriptor> WriteMessageFile(const google::protobuf::MessageLite& message) {
@@ -56,6 +58,12 @@ Status HandoverChannel::WaitForSocket(int16_t events, std::optional<Duration> ti
       fmt::format("the other process has not answered within {}", FormatDuration(*timeout)));
 }
 
+Status HandoverChannel::WaitWithoutMessage(Duration duration) const {
+  const Status status = WaitForSocket(POLLIN, duration);
+  if (status.ok()) return MakeEndedError();
+  return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
+}
+
 Status HandoverChannel::SendMessage(const pb::HandoverMessage& message, std::vector<int> files) {
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor message_file, WriteMessageFile(message));
   files.push_back(message_file.Get());
@@ -75,8 +83,7 @@ StatusOr<HandoverChannel::Received> HandoverChannel::ReceiveMessage(
   for (uint8_t received_step = 0; received_step == 0;) {
     PETAL_RETURN_IF_ERROR(WaitForSocket(POLLIN, timeout));
     const Status status = ReceiveWithFiles(socket_, {&received_step, 1}, received.files).status();
-    if (absl::IsAborted(status))
-      return absl::AbortedError("the other process has ended the handover");
+    if (absl::IsAborted(status)) return MakeEndedError();
     PETAL_RETURN_IF_ERROR(status);
   }
   if (!received.files.empty()) {

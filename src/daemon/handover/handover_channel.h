@@ -47,6 +47,9 @@ class HandoverChannel {
   StatusOr<Received> ReceiveMessage(pb::HandoverMessage::StepCase step,
                                     std::optional<Duration> timeout);
 
+  // Sleeps for `duration`, in which the peer must send nothing. Fails as ReceiveMessage does.
+  Status WaitWithoutMessage(Duration duration) const;
+
  private:
   HandoverChannel(FileDescriptor socket, int interrupt_descriptor)
       : socket_(std::move(socket)), interrupt_descriptor_(interrupt_descriptor) {}
