@@ -28,7 +28,7 @@ bool ChangeWitness::RefutesState(const GlobalState& state) const {
 }
 
 void ChangeWitness::RecordCommand(const GlobalState& state) {
-  if (!HasRunSince(state.epoch)) first_epoch_ = state.epoch;
+  RecordUptime(state.epoch);
   const auto is_changed = [&](const auto& entry) {
     return entry.second.change_epoch == state.epoch;
   };

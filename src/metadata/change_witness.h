@@ -21,8 +21,12 @@ class ChangeWitness {
   pb::HistoryPosition GetPosition() const;
   // Returns whether `state` belongs to the installation of the position, and lacks that change.
   bool RefutesState(const GlobalState& state) const;
-  // Returns whether this host has been up since the command of `epoch`, or longer.
+  // Returns whether the site has had power since the command of `epoch`, or longer.
   bool HasRunSince(Epoch epoch) const { return first_epoch_ != 0 && first_epoch_ <= epoch; }
+  // Call it only if this host, or a process that it has just heard, has been up since `epoch`.
+  void RecordUptime(Epoch epoch) {
+    if (!HasRunSince(epoch)) first_epoch_ = epoch;
+  }
 
   // These two keep a position that refutes `state`.
   // Records the last command of the proven `state`, if stores have to learn of it.
@@ -37,7 +41,7 @@ class ChangeWitness {
   std::atomic<uint64_t> installation_id_;
   std::atomic<uint64_t> epoch_;
   std::atomic<uint64_t> term_id_;
-  // The lowest epoch of a proven command since the host has booted.
+  // The lowest argument of RecordUptime since the host has booted.
   std::atomic<uint64_t> first_epoch_;
 };
 

@@ -139,7 +139,7 @@ struct LeaderContext {
   // BackupWriter::RequestBackup. Set by Leader.
   std::function<Future<std::set<ServerId>>()> request_backup;
   // Of this leader's host. Null until the leader has started.
-  const ChangeWitness* change_witness = nullptr;
+  ChangeWitness* change_witness = nullptr;
   // Set during RunInParallel.
   std::optional<Time> fixed_time;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "metadata/change_witness.h"
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/conflict_commands.h"
@@ -259,6 +260,8 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
       continue;
     }
     healthy.push_back(store.id());
+    if (context_.change_witness != nullptr)
+      context_.change_witness->RecordUptime(context_.state.store_boots.at(store.id()).incarnation);
     HandleReplicaReports(store);
     CheckAbsentReplicas(store, heartbeat.applied_epoch());
   }

@@ -30,7 +30,7 @@ class Leader final : private StateObserver {
   // for a sign of old images.
   void SendTermToServers() { servers_.UpdateAllSessions(); }
   // `witness` must outlive this object.
-  void CheckChangeWitness(const ChangeWitness& witness) {
+  void CheckChangeWitness(ChangeWitness& witness) {
     context_.change_witness = &witness;
     tasks_.Spawn(HaltIfRefutedByHost(context_, witness));
   }

@@ -280,6 +280,16 @@ TEST_F(WitnessLimitTest, TwoImagesWaitIfOneServerHasStartedSinceTheLeadersBoot) 
   EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
+TEST_F(WitnessLimitTest, TwoImagesWaitIfTheLeaderHasHeardTheirServersSinceItsBoot) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  RestoreImagesBesideASilentOwner();
+  ForceTakeover().IgnoreError();
+  ASSERT_EQ(GetGateway(1).ListDisks().size(), 1);
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
 class RetiredSubstituteTest : public WitnessLimitTest {
  protected:
   RetiredSubstituteTest()

@@ -10,7 +10,7 @@ namespace petal {
 namespace {
 
 // Returns whether several replicas may be old images, and their last owner can tell. After a power
-// loss of the whole site they must serve without it, but the leader's host has then rebooted too.
+// loss of the whole site they must serve without it, but no host then remembers an earlier uptime.
 bool AwaitsOwnerWitness(const LeaderContext& context, SegmentId id, const SegmentFacts& facts) {
   if (!facts.segment.config.has_owner || context.change_witness == nullptr) return false;
   int unproven_count = 0;
