@@ -50,7 +50,7 @@ gateway whose machine has not rebooted. An unproven leader registers no other, w
 
 **Still open** if one gateway was stopped or cut off from the trust on, and is the only one to return without a reboot. `KnownBugTrustOnAnotherMachineLeavesNoWitness` and `KilledProcessesServeADetachedDiskWithoutAnIdleGateway`
 end with the same data on the running nodes, and the second is promised: the machine that stays away may run an idle gateway. Waiting for every gateway would break it.
-Refusing the trust would leave a lost server without a remedy. Erase the original directory of a member that has moved.
+Refusing the trust [was tried](witness-16-killed-processes-wait-for-a-gateway.md): it leaves a lost server only `metadata recover`, which forks the history in the same way. Erase the original directory of a member that has moved.
 
 ## The waits of a restarted sole member
 

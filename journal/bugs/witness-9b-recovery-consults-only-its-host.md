@@ -10,7 +10,8 @@
 **Fix.** The recovered state keeps the terms that the devices and the backup have shown, unless the operator has accepted data loss. Each host applies the recovery's own check to them when its member joins.
 If that fails, the leader halts, and the next recovery needs the latest devices or `--accept-data-loss`. A position that is older than every known term refutes nothing.
 
-**What remains.** The disks serve until that member starts, as beside any witness that is down. Waiting for every member would stop each recovery after the loss of a machine, which is its usual cause.
+**What remains.** The disks serve until that member starts, as beside any witness that is down. No process answers for its host, so the running nodes have the same data as after a power loss that has destroyed that machine.
+Waiting for every member would stop each recovery after the loss of a machine, which is its usual cause.
 The procedure therefore prefers a machine that has not rebooted, and starts the other members at once.
 
 **Cost.** About 20 bytes of global state for each known term, for up to four recoveries. A refusal that [witness-11](witness-11-stopped-servers-count-as-old-images.md) leaves needless can now also halt a recovered leader.
