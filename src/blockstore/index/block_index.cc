@@ -103,11 +103,8 @@ void BlockIndex::PutTombstones(BlockRange blocks, Layer layer, FreeQueue& freed)
 }
 
 void BlockIndex::PutLostRecords(BlockRange blocks, Layer layer, uint32_t version_bound) {
-  const std::vector<IndexEntry> entries(std::min(blocks.GetCount(), kPageBlockCount),
-                                        {IndexEntry::kLostLocation, version_bound});
-  const auto* const bytes = reinterpret_cast<const uint8_t*>(entries.data());
   UpdatePages(blocks, true, [&](IndexPage& page, const BlockMask& mask) {
-    page.PutEntries(mask.FindNext(0), layer, {bytes, mask.GetCount() * sizeof(IndexEntry)});
+    page.PutLostRecords(mask, layer, version_bound);
   });
 }
 

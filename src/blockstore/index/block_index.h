@@ -42,6 +42,8 @@ class BlockIndex {
   uint64_t GetEncodedSize() const { return encoded_size_; }
   // The factors follow from journal/index-memory.md.
   uint64_t EstimateMemorySize() const { return encoded_size_ * 9 / 8 + page_layer_count_ * 300; }
+  // A run of identical pages counts once.
+  uint64_t GetPageLayerCount() const { return page_layer_count_; }
 
   // Returns the part of `blocks` in the page that starts at `first_block`.
   static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);

@@ -25,16 +25,25 @@ EntryArray::EntryArray(ByteSpan bytes) {
   size_ = capacity_;
   for (uint32_t i = 0; i < size_; i += kChunkSize) {
     const size_t size = std::min(size_ - i, kChunkSize) * sizeof(IndexEntry);
-    PrefetchLaterChunk(&(*this)[i], size);
-    std::memcpy(&(*this)[i], &bytes[i * sizeof(IndexEntry)], size);
+    PrefetchLaterChunk(GetAddress(i), size);
+    std::memcpy(GetAddress(i), &bytes[i * sizeof(IndexEntry)], size);
   }
+}
+
+EntryArray EntryArray::MakeUniform(uint32_t size, uint32_t version_bound) {
+  PETAL_CHECK(size <= kMaxSize);
+  EntryArray array;
+  array.size_ = size;
+  array.version_bound_ = version_bound;
+  return array;
 }
 
 EntryArray& EntryArray::operator=(const EntryArray& other) {
   if (this == &other) return *this;
+  if (other.IsUniform()) return *this = MakeUniform(other.size_, other.version_bound_);
   size_ = other.size_;
   SetCapacity(size_);
-  for (uint32_t i = 0; i < size_; ++i) (*this)[i] = other[i];
+  for (uint32_t i = 0; i < size_; ++i) *GetAddress(i) = other[i];
   return *this;
 }
 
@@ -42,19 +51,21 @@ EntryArray& EntryArray::operator=(EntryArray&& other) noexcept {
   chunks_ = std::move(other.chunks_);
   size_ = std::exchange(other.size_, 0);
   capacity_ = std::exchange(other.capacity_, 0);
+  version_bound_ = other.version_bound_;
   return *this;
 }
 
 void EntryArray::Insert(uint32_t index, IndexEntry entry) {
+  if (IsUniform()) AllocateUniformEntries();
   if (size_ == capacity_) {
-    SetCapacity(size_ < kChunkSize ? std::min(size_ + size_ / 8 + 1, kChunkSize)
+    SetCapacity(size_ < kChunkSize ? std::min<uint32_t>(size_ + size_ / 8 + 1, kChunkSize)
                                    : (size_ / kChunkSize + 1) * kChunkSize);
   }
   ++size_;
   // Each chunk passes its last entry on to the next.
   while (index < size_) {
-    const uint32_t end = std::min(size_, (index / kChunkSize + 1) * kChunkSize);
-    IndexEntry* const first = &(*this)[index];
+    const uint32_t end = std::min<uint32_t>(size_, (index / kChunkSize + 1) * kChunkSize);
+    IndexEntry* const first = GetAddress(index);
     const IndexEntry carried = end < size_ ? (*this)[end - 1] : IndexEntry();
     std::memmove(first + 1, first, (end - index - 1) * sizeof(IndexEntry));
     *first = std::exchange(entry, carried);
@@ -63,7 +74,7 @@ void EntryArray::Insert(uint32_t index, IndexEntry entry) {
 }
 
 void EntryArray::Erase(uint32_t index) {
-  for (; index + 1 < size_; ++index) (*this)[index] = (*this)[index + 1];
+  for (; !IsUniform() && index + 1 < size_; ++index) *GetAddress(index) = *GetAddress(index + 1);
   Truncate(size_ - 1);
 }
 
@@ -72,9 +83,14 @@ void EntryArray::Truncate(uint32_t size) {
   if (size_ < capacity_ * 3 / 4) SetCapacity(size_);
 }
 
+void EntryArray::AllocateUniformEntries() {
+  SetCapacity(size_);
+  for (uint32_t i = 0; i < size_; ++i) *GetAddress(i) = GetUniformEntry();
+}
+
 void EntryArray::SetCapacity(uint32_t capacity) {
   PETAL_CHECK(capacity <= kMaxSize);
-  for (uint32_t i = std::min(capacity, capacity_) / kChunkSize; i < chunks_.size(); ++i) {
+  for (uint32_t i = std::min<uint32_t>(capacity, capacity_) / kChunkSize; i < chunks_.size(); ++i) {
     if (capacity <= i * kChunkSize) {
       chunks_[i].reset();
       continue;

@@ -15,6 +15,8 @@ struct IndexEntry {
   Location location = kZeroLocation;
   uint32_t checksum = 0;
 
+  friend bool operator==(const IndexEntry&, const IndexEntry&) = default;
+
   bool HasData() const { return location > kLostLocation; }
 
   RecordKind GetKind() const {

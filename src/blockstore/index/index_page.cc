@@ -8,15 +8,34 @@ constexpr size_t kMinLayerCountForBounds = 6;
 // Stands for all layers.
 constexpr size_t kMaxLayerBound = 255;
 
+// Returns whether `page_layer` is uniform once it has the record `entry`.
+bool StaysUniform(const PageLayer& page_layer, IndexEntry entry) {
+  const EntryArray& entries = page_layer.entries;
+  return entry.location == IndexEntry::kLostLocation &&
+         (entries.IsEmpty() || (entries.IsUniform() && entries[0].checksum == entry.checksum));
+}
+
+// Requires StaysUniform.
+void PutUniformRecords(PageLayer& page_layer, const BlockMask& mask, IndexEntry entry) {
+  page_layer.stored = page_layer.stored | mask;
+  page_layer.tombstones = page_layer.tombstones - mask;
+  page_layer.entries = EntryArray::MakeUniform(page_layer.stored.GetCount(), entry.checksum);
+}
+
 // Returns the former record; a tombstone if there was none.
 IndexEntry PutRecord(PageLayer& page_layer, uint32_t offset, IndexEntry entry) {
+  if (StaysUniform(page_layer, entry)) {
+    const IndexEntry former = page_layer.Find(offset).value_or(IndexEntry());
+    PutUniformRecords(page_layer, BlockMask::MakeRange(offset, offset + 1), entry);
+    return former;
+  }
   const uint32_t index = page_layer.GetEntryIndex(offset);
   if (!page_layer.stored.Contains(offset)) {
     page_layer.entries.Insert(index, {});
     page_layer.stored.Add(offset);
     page_layer.tombstones.Remove(offset);
   }
-  const IndexEntry former = std::exchange(page_layer.entries[index], entry);
+  const IndexEntry former = page_layer.entries.Replace(index, entry);
   page_layer.data_block_count += int{entry.HasData()} - int{former.HasData()};
   if (entry.GetKind() == RecordKind::kZero) {
     page_layer.entries.Erase(index);
@@ -34,13 +53,15 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
   if (kept.IsEmpty()) {
     freed.AddAll(std::exchange(entries, {}));
     page_layer.data_block_count = 0;
+  } else if (entries.IsUniform()) {
+    entries.Truncate(kept.GetCount());
   } else {
     uint32_t index = 0;
     uint32_t kept_count = 0;
     page_layer.stored.ForEach([&](uint32_t offset) {
       const IndexEntry entry = entries[index++];
       if (kept.Contains(offset)) {
-        entries[kept_count++] = entry;
+        entries.Replace(kept_count++, entry);
       } else if (entry.HasData()) {
         freed.Add(entry);
         --page_layer.data_block_count;
@@ -67,7 +88,7 @@ std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
 BlockMask PageLayer::SelectRecords(RecordKind kind) const {
   BlockMask selected;
   if (entries.GetSize() == data_block_count) return selected;
-  // The hundreds of layers of a lost leaf mostly hold one kind each.
+  if (entries.IsUniform()) return kind == RecordKind::kLost ? stored : selected;
   const Location location = kind == RecordKind::kLost       ? IndexEntry::kLostLocation
                             : kind == RecordKind::kWhiteout ? IndexEntry::kWhiteoutLocation
                                                             : IndexEntry::kDamagedLocation;
@@ -185,6 +206,15 @@ void IndexPage::PutEntries(uint32_t first_offset, Layer layer, ByteSpan entries)
   });
 }
 
+void IndexPage::PutLostRecords(const BlockMask& mask, Layer layer, uint32_t version_bound) {
+  const IndexEntry entry = {IndexEntry::kLostLocation, version_bound};
+  layer_bounds_.clear();
+  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+    if (StaysUniform(page_layer, entry)) return PutUniformRecords(page_layer, mask, entry);
+    mask.ForEach([&](uint32_t offset) { PutRecord(page_layer, offset, entry); });
+  });
+}
+
 void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
                       FreeQueue& freed) {
   const Layer layer = records.front().layer;
@@ -192,8 +222,7 @@ void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live
   BlockMask mask;
   UpdateLayer(layer_index, [&](PageLayer& page_layer) {
     for (const IndexRecord& record : records) {
-      const uint32_t index = page_layer.GetEntryIndex(record.block % kPageBlockCount);
-      if (index < page_layer.entries.GetSize()) __builtin_prefetch(&page_layer.entries[index]);
+      page_layer.entries.Prefetch(page_layer.GetEntryIndex(record.block % kPageBlockCount));
     }
     for (const IndexRecord& record : records) {
       const uint32_t offset = record.block % kPageBlockCount;

@@ -51,6 +51,8 @@ class IndexPage {
   IndexEntry Put(uint32_t offset, Layer layer, IndexEntry entry);
   // Adds records of consecutive blocks that have none in `layer`. `entries` holds no tombstone.
   void PutEntries(uint32_t first_offset, Layer layer, ByteSpan entries);
+  // Requires that the blocks in `mask` have no data in `layer`.
+  void PutLostRecords(const BlockMask& mask, Layer layer, uint32_t version_bound);
   // Stores `records`, which have one layer, in order, and erases the records that they hide.
   void Write(std::span<const IndexRecord> records, const LayerSet& live_layers, FreeQueue& freed);
   void PutTombstones(const BlockMask& mask, Layer layer, FreeQueue& freed);

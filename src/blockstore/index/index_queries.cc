@@ -45,11 +45,11 @@ std::vector<ZeroRun> ListPageZeroRuns(const IndexPage& page) {
 // Returns the blocks of `layer` whose record is `entry`.
 BlockMask SelectEqualRecords(const PageLayer& layer, IndexEntry entry) {
   if (entry.GetKind() == RecordKind::kZero) return layer.tombstones;
+  if (layer.entries.IsUniform()) return layer.entries[0] == entry ? layer.stored : BlockMask();
   BlockMask equal = layer.stored;
   uint32_t entry_index = 0;
   layer.stored.ForEach([&](uint32_t offset) {
-    const IndexEntry other = layer.entries[entry_index++];
-    if (other.location != entry.location || other.checksum != entry.checksum) equal.Remove(offset);
+    if (layer.entries[entry_index++] != entry) equal.Remove(offset);
   });
   return equal;
 }
@@ -222,7 +222,8 @@ uint64_t CountDataBlocks(const IndexView& index, BlockRange blocks, LayerRange l
   uint64_t count = 0;
   index.VisitDistinctPages(blocks, [&](const IndexPage& page, uint64_t, const BlockMask& mask) {
     for (const PageLayer& layer : page.GetLayers()) {
-      if (layer.layer < layers.begin || layer.layer >= layers.end) continue;
+      if (layer.layer < layers.begin || layer.layer >= layers.end || layer.data_block_count == 0)
+        continue;
       (layer.stored & mask).ForEach([&](uint32_t offset) {
         if (layer.Find(offset)->HasData()) ++count;
       });

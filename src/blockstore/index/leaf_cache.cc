@@ -10,10 +10,17 @@ constexpr uint64_t kCachedLeafOverhead = 200;
 // Bounds the time that a full cache spends on decoding. A sparse leaf takes over 100 KiB.
 constexpr uint64_t kAdmittedBytesPerMiss = 2 * kKiB;
 constexpr Duration kEvictionRetryDelay = 100ms;
-// Only lost records below many snapshots make a leaf this large. Decoding it again for each step of
-// its restoration would take far longer than the steps.
-constexpr uint64_t kLargeLeafSize = kMiB;
+constexpr uint64_t kMinLargeLeafSize = 32 * kKiB;
+constexpr uint64_t kMaxSizePerDataBlock = kKiB;
 constexpr Duration kLargeLeafRetention = 1s;
+
+// Returns whether `cached` may have lost records below many snapshots. Decoding it again for each
+// step of its restoration would take far longer than the steps.
+static bool IsLargeDamagedLeaf(const CachedLeaf& cached) {
+  return cached.size >=
+             kMinLargeLeafSize + kMaxSizePerDataBlock * cached.index.GetDataBlockCount() &&
+         (cached.is_lost || cached.entry.leaf->header.summary.HasFlag(LeafSummary::kDamageFlag));
+}
 
 void LeafCache::SetLimit(uint64_t limit_bytes) {
   limit_bytes_ = limit_bytes;
@@ -129,8 +136,7 @@ void LeafCache::EvictLeaves() {
   for (size_t count = std::min(2 * leaves_.size(), kMaxStepCount);
        count > 0 && size_ > limit_bytes_; --count) {
     CachedLeaf& cached = leaves_.front();
-    if (cached.size >= kLargeLeafSize &&
-        (cached.is_referenced || cached.min_eviction_time == Time()))
+    if (IsLargeDamagedLeaf(cached) && (cached.is_referenced || cached.min_eviction_time == Time()))
       cached.min_eviction_time = loop_.GetTime() + kLargeLeafRetention;
     if (std::exchange(cached.is_referenced, false) || loop_.GetTime() < cached.min_eviction_time ||
         IsPinned(cached.segment, cached.entry.blocks)) {

@@ -25,6 +25,7 @@ void ForEachRange(const BlockMask& mask, Function function) {
 
 // Returns the end of the first kLost records in [begin, end) that have one version bound.
 uint32_t FindLostRunEnd(const PageLayer& layer, uint32_t begin, uint32_t end) {
+  if (layer.entries.IsUniform()) return end;
   const uint32_t first_index = layer.GetEntryIndex(begin);
   uint32_t count = 1;
   while (begin + count < end &&
@@ -88,7 +89,8 @@ class PatchEncoder {
       output_->resize(offset + (end - begin) * sizeof(IndexEntry));
       for (uint32_t i = layer.GetEntryIndex(begin); offset < output_->size();
            ++i, offset += sizeof(IndexEntry)) {
-        std::memcpy(&(*output_)[offset], &layer.entries[i], sizeof(IndexEntry));
+        const IndexEntry entry = layer.entries[i];
+        std::memcpy(&(*output_)[offset], &entry, sizeof(IndexEntry));
       }
     });
     if (layer.tombstones.IsEmpty()) return;

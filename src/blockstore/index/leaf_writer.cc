@@ -13,6 +13,9 @@ constexpr uint64_t kMaxStoredLeafBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxUnstoredLeafSize = 128;
 // A lost run stays in the delta, and can exceed a leaf. Each mutation would then rewrite it.
 constexpr size_t kLostRunDeltaFactor = 4;
+// A write into a lost run adds few bytes to the delta, but up to two page layers for each snapshot.
+// This bounds the time to decode and to rewrite such a leaf.
+constexpr uint64_t kMaxPageLayerCount = 4096;
 
 // Returns no bytes if `blocks` have no records.
 ByteVector EncodeLeafRecords(const IndexView& index, BlockRange blocks) {
@@ -140,6 +143,10 @@ bool LeafWriter::ShouldRewrite(const Leaf& leaf) const {
   const bool may_be_lost_run =
       !leaf.header.address.IsStored() && leaf.header.summary.HasFlag(LeafSummary::kDamageFlag);
   const size_t max_delta_size = max_leaf_size_ * (may_be_lost_run ? kLostRunDeltaFactor : 1);
+  if (leaf.header.summary.HasFlag(LeafSummary::kDamageFlag) &&
+      index.GetPageLayerCount() > kMaxPageLayerCount) {
+    return true;
+  }
   return leaf.GetDelta().size() + patches_.size() > max_delta_size || index.GetEncodedSize() == 0 ||
          index.GetDataBlockCount() < leaf.header.summary.stored_data_block_count / 2;
 }

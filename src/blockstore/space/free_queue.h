@@ -24,7 +24,10 @@ class FreeQueue {
   }
 
   // Takes constant time.
-  void AddAll(EntryArray&& entries) { groups_.push_back({batch_number_, std::move(entries)}); }
+  void AddAll(EntryArray&& entries) {
+    if (entries.IsUniform()) entries.Clear();
+    groups_.push_back({batch_number_, std::move(entries)});
+  }
 
   // Frees the locations of the oldest group, if its batch is below `batch_number_limit`.
   bool ReleaseOldestGroup(uint64_t batch_number_limit, FreeSpaceMap& free_space) {

@@ -47,15 +47,13 @@ const ZeroRun* FindZeroRun(const RecordBatch& replica, uint64_t block) {
 
 // Returns nothing if `replica` has no record for `key`, not even a tombstone.
 std::optional<BlockRecord> FindVisibleRecord(const RecordBatch& replica, VisibleBlock key) {
-  std::optional<BlockRecord> visible;
-  for (const BlockRecord& record :
-       std::ranges::equal_range(replica.records.records, key.block, {}, &BlockRecord::block)) {
-    if (record.layer <= key.layer) visible = record;
-  }
+  const auto records =
+      std::ranges::equal_range(replica.records.records, key.block, {}, &BlockRecord::block);
+  const auto above = std::ranges::upper_bound(records, key.layer, {}, &BlockRecord::layer);
+  if (above != records.begin()) return *std::prev(above);
   const ZeroRun* run = FindZeroRun(replica, key.block);
-  if (!visible && run != nullptr && run->layer <= key.layer)
-    return BlockRecord{key.block, 0, RecordKind::kZero};
-  return visible;
+  if (run == nullptr || run->layer > key.layer) return std::nullopt;
+  return BlockRecord{key.block, 0, RecordKind::kZero};
 }
 
 // Returns the last version up to `version` that is provably on the history; Version() if none is.

@@ -23,7 +23,7 @@ constexpr Duration kMaxLostRetryDelay = 60s;
 constexpr int kLostPassCount = 3;
 constexpr uint64_t kStepRecordCount = 256;
 // A lost leaf has a record for each block and snapshot, and none of them needs a read.
-constexpr uint64_t kMaxLostStepRecordCount = 16384;
+constexpr uint64_t kMaxLostStepRecordCount = 4096;
 // Past this many ranges, blocks are remembered in aligned groups, which bounds the memory.
 constexpr size_t kMaxExactRangeCount = 4096;
 constexpr uint64_t kGroupBlockCount = 4096;

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "blockstore/index/block_index.h"
 #include "simulation/checker/stored_leaves.h"
 #include "unit/blockstore/store_fixture.h"
 
@@ -53,7 +54,7 @@ TEST_F(LostLeafTest, WriteInADeletedLayerReplacesALostRecord) {
   }
 }
 
-// Each write into that range encodes them again.
+// A sync from this replica transfers each of them.
 TEST_F(LostLeafTest, KnownBugEachHoleHasALostRecordForEachSnapshot) {
   constexpr uint64_t kWriteCount = 64;
   constexpr uint64_t kStride = 17;
@@ -66,6 +67,47 @@ TEST_F(LostLeafTest, KnownBugEachHoleHasALostRecordForEachSnapshot) {
   const uint64_t record_count = host.ReadRecords(kSegment, kAllBlocks).value().records.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(record_count, kWriteCount * (kStride + layers.head)),
                           "record_count");
+}
+
+TEST_F(LostLeafTest, WritesOverALostLeafBelowManySnapshotsKeepItsPartsSmall) {
+  constexpr uint64_t kWriteCount = 400;
+  constexpr uint64_t kStride = 600;
+  host.GetOptions().max_leaf_bytes = kBlockSize;
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  LayerSet layers;
+  while (layers.head < 300) layers.snapshots.push_back(layers.head++);
+  GetStore().SetLayers(kSegment, layers);
+  for (uint64_t i = 0; i < kWriteCount; ++i)
+    ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(1), layers.head), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(DestroyLeaves());
+  ASSERT_EQ(ReadValue(0, layers.head), std::nullopt);
+  for (uint64_t i = 0; i < kWriteCount / 2; ++i)
+    ASSERT_EQ(WriteDurably(i * kStride + 1, MakeBlocks(i + 2), layers.head), absl::OkStatus());
+
+  // The read decodes one leaf. A page takes over 1 MiB by the cache's estimate.
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  const IndexPin pin = host.LoadIndex(kSegment, {kStride, kStride + 2}).value();
+  EXPECT_LT(GetStore().GetUsage().cache_bytes, 32 * kMiB);
+  EXPECT_EQ(ReadValue(kStride + 1, layers.head), 3);
+  EXPECT_EQ(ReadValue(kStride + 1, layers.head - 1), std::nullopt);
+}
+
+TEST(LostPageTest, WriteAllocatesEntriesOnlyForItsOwnLayer) {
+  LayerSet layers;
+  while (layers.head < 300) layers.snapshots.push_back(layers.head++);
+  BlockIndex index;
+  for (Layer layer = 0; layer <= layers.head; ++layer) index.PutLostRecords({0, 9000}, layer, 7);
+  FreeQueue freed;
+  const IndexRecord record = {1000, layers.head, {100, 1}};
+  index.Write({&record, 1}, layers, freed);
+  index.Erase({1010, 1020}, {}, freed);
+  index.Put(1015, 4, {IndexEntry::kLostLocation, 7});
+  uint64_t allocated_count = 0;
+  index.VisitRuns({0, 9000}, [&](const IndexPage& page, BlockRange) {
+    for (const PageLayer& layer : page.GetLayers()) allocated_count += !layer.entries.IsUniform();
+    return true;
+  });
+  EXPECT_EQ(allocated_count, 1);
 }
 
 // The leaves of blocks [0, kEndBlock) are lost below 128 snapshots.
