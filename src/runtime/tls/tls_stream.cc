@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/uring/socket.h"
+
 namespace petal {
 namespace {
 
@@ -117,6 +119,21 @@ void TlsStream::SetReadingPaused(bool paused) {
   transport_->SetReadingPaused(paused);
 }
 
+// Until the server answers, no ping can be sent that would show a half-open connection. The kernel
+// of a paused server acknowledges the keepalive, so its queued handshakes stay.
+void TlsStream::OnConnected() {
+  SetShortKeepalive(true);
+  handshake_->SendClientHello();
+}
+
+void TlsStream::SetShortKeepalive(bool is_short) {
+  const FileDescriptor* socket = GetSocket();
+  if (socket == nullptr || !socket->IsOpen() ||
+      std::exchange(has_short_keepalive_, is_short) == is_short)
+    return;
+  SetKeepalivePeriod(*socket, is_short ? KeepalivePeriod::kShort : KeepalivePeriod::kNormal);
+}
+
 size_t TlsStream::OnData(ByteSpan data) {
   if (!close_status_.ok()) return data.size();
   ByteSpan input = data;
@@ -172,6 +189,7 @@ Status TlsStream::ContinueHandshake(ByteSpan& input) {
   receiver_ = std::make_unique<RecordCipher>(result->receive_secret);
   max_content_bytes_ = result->max_content_bytes;
   handshake_.reset();
+  SetShortKeepalive(false);
   for (iovec chunk{}; early_output_.FillVectors({&chunk, 1}) != 0;) {
     Write({static_cast<const uint8_t*>(chunk.iov_base), chunk.iov_len});
     early_output_.Consume(chunk.iov_len);

@@ -58,7 +58,7 @@ class TlsStream final : public Stream, private StreamHandler {
             std::unique_ptr<Stream> transport);
 
   size_t OnData(ByteSpan data) override;
-  void OnConnected() override { handshake_->SendClientHello(); }
+  void OnConnected() override;
   void OnInputEnded() override { handler_->OnInputEnded(); }
   void OnClosed(const Status& status) override;
   void OnDrained() override;
@@ -66,6 +66,7 @@ class TlsStream final : public Stream, private StreamHandler {
   // The peer's close_notify ends only its own direction (RFC 8446, section 6.1).
   bool MaySend() const { return close_status_.ok() || (has_close_notify_ && !is_close_reported_); }
 
+  void SetShortKeepalive(bool is_short);
   void WaitForLimiter();
   // The transport offers `input` again once the workers have processed it.
   void SubmitHandshakeStep(ByteSpan input);
@@ -92,6 +93,7 @@ class TlsStream final : public Stream, private StreamHandler {
   std::shared_ptr<HandshakeWorkers> handshake_workers_;
   std::shared_ptr<HandshakeWorkers::Step> submitted_step_;
   bool may_continue_handshake_ = true;
+  bool has_short_keepalive_ = false;
   StreamHandler* handler_ = nullptr;
   // These three replace `handshake_`.
   std::optional<Identity> peer_;

@@ -17,12 +17,20 @@ namespace {
 // Keepalive only reclaims the connections of hosts that are gone. Protocols detect failures sooner.
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
-constexpr int kKeepaliveProbeCount = 6;
+constexpr int kShortKeepaliveSeconds = 2;
+constexpr int kKeepaliveTimeoutSeconds = 90;
 // The kernel doubles it, for its own overhead.
 constexpr int kUnixSendBufferBytes = 512 * 1024;
 
 void SetOption(const FileDescriptor& socket, int level, int name, int value) {
   PETAL_CHECK(setsockopt(socket.Get(), level, name, &value, sizeof(value)) == 0);
+}
+
+bool IsUnixSocket(const FileDescriptor& socket) {
+  int family = 0;
+  socklen_t length = sizeof(family);
+  return getsockopt(socket.Get(), SOL_SOCKET, SO_DOMAIN, &family, &length) == 0 &&
+         family == AF_UNIX;
 }
 
 }  // namespace
@@ -34,10 +42,19 @@ FileDescriptor CreateSocket(const SocketAddress& address) {
   SetOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
   SetOption(result, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetOption(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  SetOption(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  SetOption(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  SetKeepalivePeriod(result, KeepalivePeriod::kNormal);
   return result;
+}
+
+void SetKeepalivePeriod(const FileDescriptor& socket, KeepalivePeriod period) {
+  if (IsUnixSocket(socket)) return;
+  const bool is_short = period == KeepalivePeriod::kShort;
+  const int idle_seconds = is_short ? kShortKeepaliveSeconds : kKeepaliveIdleSeconds;
+  const int interval_seconds = is_short ? kShortKeepaliveSeconds : kKeepaliveIntervalSeconds;
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, interval_seconds);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT,
+            (kKeepaliveTimeoutSeconds - idle_seconds) / interval_seconds);
 }
 
 std::string FormatHost(const SocketAddress& address) {
@@ -75,11 +92,7 @@ std::string FormatConnectionAddresses(const FileDescriptor& socket) {
 void SharePort(const FileDescriptor& socket) { SetOption(socket, SOL_SOCKET, SO_REUSEPORT, 1); }
 
 void EnlargeUnixSendBuffer(const FileDescriptor& socket) {
-  int family = 0;
-  socklen_t length = sizeof(family);
-  if (getsockopt(socket.Get(), SOL_SOCKET, SO_DOMAIN, &family, &length) == 0 && family == AF_UNIX) {
-    SetOption(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
-  }
+  if (IsUnixSocket(socket)) SetOption(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
 }
 
 Status MakeConnectionError(int error) {

@@ -17,6 +17,11 @@ std::string GetPeerHost(const FileDescriptor& socket);
 // Returns "LOCAL REMOTE", each as ParseAddress takes it; empty unless `socket` has a TCP peer.
 std::string FormatConnectionAddresses(const FileDescriptor& socket);
 
+// Both periods end a connection to a silent host after 90 s. With kShort, a host that has lost the
+// connection answers with a reset within 2 s. It has no effect on a unix socket.
+enum class KeepalivePeriod { kNormal, kShort };
+void SetKeepalivePeriod(const FileDescriptor& socket, KeepalivePeriod period);
+
 // Sets SO_REUSEPORT.
 void SharePort(const FileDescriptor& socket);
 

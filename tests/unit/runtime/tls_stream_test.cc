@@ -1,6 +1,10 @@
 #include "runtime/tls/tls_stream.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 
 #include <deque>
 #include <optional>
@@ -110,6 +114,51 @@ TEST_F(TlsStreamTest, KeepsTheCodesOfRefusalAndOfResetDuringTheHandshake) {
   RecordingStream refused(client_network.Connect(plain_address));
   RunUntil([&] { return refused.IsClosed(); });
   EXPECT_EQ(refused.close_status.code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(TlsStreamTest, HalfOpenHandshakeEndsSoonAndAnUnansweredOneIsKept) {
+  auto [plain_listener, plain_address] = ListenOnFreePort(
+      "127.0.0.1",
+      [this](std::unique_ptr<Stream> stream) { servers.emplace_back(std::move(stream)); });
+  RecordingStream client(client_network.Connect(plain_address));
+  RecordingStream& server = WaitForServer();
+  RunFor(3s);
+  ASSERT_FALSE(client.IsClosed());
+
+  // The server's socket ends with an RST, which the client drops.
+  const int client_socket = client.stream->GetSocket()->Get();
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(setsockopt(client_socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  const linger no_linger{.l_onoff = 1, .l_linger = 0};
+  ASSERT_EQ(setsockopt(server.stream->GetSocket()->Get(), SOL_SOCKET, SO_LINGER, &no_linger,
+                       sizeof(no_linger)),
+            0);
+  server.stream.reset();
+  RunFor(2s);
+  ASSERT_FALSE(client.IsClosed());
+  const int unused = 0;
+  ASSERT_EQ(setsockopt(client_socket, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof(unused)), 0);
+
+  const Time start_time = loop->GetTime();
+  RunUntil([&] { return client.IsClosed(); });
+  // The keepalive of an established connection starts after 30 s.
+  EXPECT_LT(loop->GetTime() - start_time, 15s);
+}
+
+TEST_F(TlsStreamTest, EstablishedConnectionHasTheNormalKeepalive) {
+  auto [plain_listener, plain_address] =
+      ListenOnFreePort("127.0.0.1", [this](std::unique_ptr<Stream> stream) {
+        servers.emplace_back(server_network.AcceptTls(std::move(stream)));
+      });
+  RecordingStream client(client_network.Connect(plain_address));
+  RunUntil([&] { return client.stream->GetPeerIdentity() != nullptr; });
+  int idle_seconds = 0;
+  socklen_t length = sizeof(idle_seconds);
+  ASSERT_EQ(getsockopt(client.stream->GetSocket()->Get(), IPPROTO_TCP, TCP_KEEPIDLE, &idle_seconds,
+                       &length),
+            0);
+  EXPECT_EQ(idle_seconds, 30);
 }
 
 TEST_F(TlsStreamTest, BothEndsReportAnotherAuthority) {
