@@ -1,5 +1,7 @@
 """A mistake in the arguments gives the exit code 2 and one line, wherever it is detected."""
 
+import os
+
 from local_cluster import PETAL_BINARY, run_process
 
 
@@ -23,3 +25,10 @@ def test_argument_mistakes_exit_with_2(cluster, tmp_path):
         assert (result.returncode, result.stderr.count("\n")) == (2, 1), result
     result = run_process(PETAL_BINARY, "--config", cluster.config_path, "disk", "delete", "vm")
     assert result.returncode == 1
+
+
+def test_metadata_backup_replaces_no_special_file(cluster, tmp_path):
+    path = tmp_path / "fifo"
+    os.mkfifo(path)
+    assert "regular file" in cluster.get_error("metadata-server", "backup", path, "--overwrite")
+    assert path.is_fifo()

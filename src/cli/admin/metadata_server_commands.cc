@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/usage_error.h"
@@ -31,6 +33,9 @@ Status ReplaceMetadataServer(const GlobalOptions& global, const pb::AdminRequest
 }
 
 Status WriteBackup(const GlobalOptions& global, const std::string& path, bool overwrite) {
+  std::error_code error;
+  if (path == "-" || std::filesystem::is_other(path, error))
+    return MakeUsageError(fmt::format("FILE must name a regular file, not '{}'", path));
   PETAL_ASSIGN_OR_RETURN(StagedFile file, StagedFile::Create(path));
   pb::AdminRequest request;
   request.mutable_get_backup();

@@ -25,8 +25,13 @@ StatusOr<pb::ClusterStatus> WaitForRedundancy(const GlobalOptions& global,
       global.is_timeout_explicit ? std::chrono::steady_clock::now() + global.timeout : Time::max();
   ProgressPrinter progress("Waiting");
   while (true) {
-    StatusOr<pb::ClusterStatus> status =
-        FetchClusterStatus(cluster, std::min(global.timeout, kDefaultTimeout));
+    const Duration timeout = std::min(global.timeout, kDefaultTimeout);
+    StatusOr<pb::ClusterStatus> status = FetchClusterStatus(cluster, timeout);
+    if (status.ok() && IsFullyRedundant(*status)) {
+      // The leader counts a member that has stopped as a voter for one election timeout.
+      std::this_thread::sleep_for(cluster.timing.election_timeout * 3 / 2);
+      status = FetchClusterStatus(cluster, timeout);
+    }
     const bool is_final =
         status.ok() ? IsFullyRedundant(*status) : !absl::IsDeadlineExceeded(status.status());
     if (is_final || std::chrono::steady_clock::now() >= deadline) return status;
