@@ -224,6 +224,25 @@ TEST_F(SpaceReserveTest, DrainIsRefusedUnlessTheOthersKeepAReserve) {
   ASSERT_OK(RemoveFirstServer());
 }
 
+using ThreeServerSpaceTest = SpaceReserveScenarioWithServers<3>;
+
+TEST_F(ThreeServerSpaceTest, WritesDuringADrainKeepToTheUsableCapacity) {
+  ASSERT_OK(FillTo(0.6));
+  simulation_.RunFor(1s);
+  // The copies are then slower than the writes.
+  for (const StorageNode& source : cluster_.GetStorageNodes()) {
+    for (const StorageNode& target : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(source.GetName(), target.GetName(), 150ms);
+  }
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-0'"));
+  simulation_.RunFor(200ms);
+  FillCompletely();
+  const uint64_t usable_bytes = GetClusterStatus().usable_bytes();
+  EXPECT_LE(kDiskSize + written_bytes_, usable_bytes);
+  EXPECT_GE(kDiskSize + written_bytes_, 0.9 * usable_bytes);
+  ASSERT_OK(RemoveFirstServer());
+}
+
 TEST_F(TwoServerSpaceTest, ThirdServerRefusesNoWrite) {
   ASSERT_OK(FillTo(0.85));
   cluster_.AddStorageNode();

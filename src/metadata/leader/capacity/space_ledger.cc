@@ -284,6 +284,7 @@ void SpaceLedger::UpdateQuota() {
   double down_bytes = 0;
   double withheld_total_bytes = 0;
   bool is_complete = true;
+  bool has_draining_store = false;
   for (const auto& [id, store] : placement_.stores) {
     Account& account = accounts_[id];
     if (!store.is_up) ForgetDiskUsages(account);
@@ -301,18 +302,23 @@ void SpaceLedger::UpdateQuota() {
       }
       if (now - *account.report_time < kReportLifetime) down_bytes += account.data_bytes;
     }
-    is_complete = is_complete && state_.stores.at(id).segments.empty();
+    if (state_.stores.at(id).segments.empty()) continue;
+    is_complete = false;
+    has_draining_store |= store.is_leaving && store.is_up;
   }
   UpdateTotals(up_bytes + down_bytes, is_complete);
   has_all_reports_ = is_complete;
   is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
-  quota_ =
-      totals_.capacity.has_server_reserve
-          ? DivideBudget(devices, usable_bytes,
-                         totals_.data_bytes - up_bytes + withheld_total_bytes,
-                         usable_bytes / present_bytes)
-          : GetQuotaWithoutReserve(devices, up_servers.size(), totals_.capacity.one_copy_bytes);
+  const double other_bytes = totals_.data_bytes - up_bytes + withheld_total_bytes;
+  if (totals_.capacity.has_server_reserve) {
+    quota_ = DivideBudget(devices, usable_bytes, other_bytes, usable_bytes / present_bytes);
+  } else if (has_draining_store && up_servers.size() >= kMinCopyCount) {
+    // The fill of the remaining devices omits the data that has yet to move to them.
+    quota_ = DivideBudget(devices, usable_bytes, other_bytes, kMaxWriteFill);
+  } else {
+    quota_ = GetQuotaWithoutReserve(devices, up_servers.size(), totals_.capacity.one_copy_bytes);
+  }
   if (is_outage_beyond_reserve_) LimitCapacityToReservations();
 }
 
