@@ -11,8 +11,10 @@ return, but the segment waits, although the running servers hold every write.
 
 **Cost.** Its partial copy is not continued. If no other server can be a substitute, it still rejoins, and the wait remains, as for [a reused spare](h9-reused-spare.md).
 
-**What remains.** That wait, in a cluster with one server beside the homes. [P7](../../docs/promises.md) requires the substitute to take new writes, and a store records
-one run, so the new run replaces the old. Merging both needs a replica format with several runs, and a merge that skips the writes between them would serve old data.
-No such change was attempted. The case [after a seal](takeover-1-sealed-substitute-rejoins.md) is fixed.
+**What remains.** That wait, in a cluster with one server beside the homes, if the substitute has missed a write. Without one, its run continues, and the homes merge it.
+A missed write had one copy, since only the survivor ran, so the wait is necessary until the substitute has copied that block. It is a defect from then until the end of the copy.
+[P7](../../docs/promises.md) requires the substitute to take new writes, and a store records one run, so the new run replaces the old. Merging both needs a replica format with several runs,
+and proof that the writes between them have been copied; a merge without it would serve old data. No such change was attempted. The case [after a seal](takeover-1-sealed-substitute-rejoins.md) is fixed.
 
-**Test.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute`. The remaining wait is the expected failure `OnlySubstituteTest.KnownBugHomesCannotMergeASubstituteThatRejoined`.
+**Tests.** `SubstituteTest.HomesMergeTheWritesOfARestartedSubstitute` and `OnlySubstituteTest.HomesMergeASubstituteThatMissedNoWrite`. The remaining wait is the expected failure
+`OnlySubstituteTest.KnownBugHomesCannotMergeASubstituteThatRejoined`.

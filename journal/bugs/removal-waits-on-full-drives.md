@@ -19,3 +19,4 @@
 Dropping a move's partial copy, while its device is over 98% full and has another copy in progress, completed that seed's removal at that commit. It was not kept: the planner can choose the same move again, and nothing shows that this ends.
 
 **Tests.** `FullRemirroringTest.BypassedSpareCopiesWhileTheNewHomeIsFull` and `SegmentRulesTest.FormerSpareCopiesOnlyWhileEveryOtherCopyLacksSpace`.
+The second wait has no test: that seed no longer reaches it, and a scenario cannot choose the planner's moves.

@@ -11,6 +11,9 @@
 **What remains.** The pause now begins at 94.5%, while copies may fill a device to 97%. Allowances of 2.5% end it, and were tried. More ordinary writes then need a reservation, and wait for space where they are now admitted at once:
 `GrantedSpaceTest.MergeLeavesTheSpaceOfAnAdmittedWrite` waited for over 30 s. That is worse than a pause of 7.5 s, so the change was dropped.
 
+An allowance is at most the space below 90%, and lasts at most 7.5 s. So a pause needs a device that gains 9.5% within that time: one of under 80 GB, at 1 GB/s.
+Ending an allowance sooner needs each gateway to confirm that it has no admitted write left, which no message carries. That was not built.
+
 **Cost.** If the gateways use all of their allowances, spares and urgent repair find up to 1.5% less space.
 
 **Test.** Seed 23 of `simulator_seeds`. What remains is the expected failure `FullMirrorTest.KnownBugCopyWaitsForAnUnusedAllowance`.

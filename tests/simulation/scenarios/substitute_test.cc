@@ -35,7 +35,8 @@ class SubstituteTest : public MirrorScenario {
   }
 
   // The substitute restarts during its copy. Then `third_` fails, and the other homes return.
-  void FailSurvivorAfterARestartOfTheSubstitute() {
+  // With `misses_write`, block 1 is written while the substitute is down.
+  void FailSurvivorAfterARestartOfTheSubstitute(bool misses_write = true) {
     for (const StorageNode& node : cluster_.GetStorageNodes())
       network_.SetLinkLatency(node.GetName(), third_->GetName(), 100ms);
     ASSERT_OK(TakeOffline(*left_));
@@ -43,7 +44,9 @@ class SubstituteTest : public MirrorScenario {
     ASSERT_OK(WriteBlock(0));
     StorageNode& substitute = *FindReplica("syncing");
     ASSERT_OK(TakeOffline(substitute));
-    ASSERT_OK(WriteBlock(1));
+    if (misses_write) {
+      ASSERT_OK(WriteBlock(1));
+    }
     substitute.Start();
     simulation_.RunFor(2s);
     ASSERT_OK(WriteBlock(2));
@@ -101,6 +104,11 @@ class OnlySubstituteTest : public SubstituteTest {
  protected:
   OnlySubstituteTest() : SubstituteTest(/*storage_count=*/4) {}
 };
+
+TEST_F(OnlySubstituteTest, HomesMergeASubstituteThatMissedNoWrite) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute(/*misses_write=*/false));
+  ASSERT_OK(ReadDisk());
+}
 
 TEST_F(OnlySubstituteTest, KnownBugHomesCannotMergeASubstituteThatRejoined) {
   ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterARestartOfTheSubstitute());
