@@ -36,7 +36,7 @@ None of these changes a record or a format. These are the tester's cases, in one
 | all leaves, 100 snapshots, peer down | 6, now 0 | not in 45 s, now 18 s | 334 MiB, now 61 |
 
 **What still takes time by the records.** A copy or a sync that transfers lost records; a run that the other replica has lost too; and a pass in which a spare only lowers the version bounds.
-These proceed in bounded steps. With 450 snapshots, two lost leaves of 1 GiB and 5,000 writes in the peer's absence, that peer's sync took about a minute on an overloaded machine.
+These proceed in bounded steps. With 450 snapshots, two lost leaves of 1 GiB and 6,000 writes in the peer's absence, that peer's sync took 14 s on an overloaded machine.
 The expected failure `KnownBugEachHoleHasALostRecordForEachSnapshot` shows the number of records that causes it.
 
 **Cost.** A large leaf with lost records stays in the cache for 1 s after its use, also beyond the cache's limit. A lost run takes up to 16 KiB of the log until it is restored.

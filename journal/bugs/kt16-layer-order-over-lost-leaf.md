@@ -1,4 +1,4 @@
-# KT16: mutations out of layer order gave wrong content over a lost leaf
+# KT16: mutations out of layer order gave wrong content over a lost leaf (partly open)
 
 **Found by** the block store's crash test, and an audit (by a model) of relaxed tests.
 
@@ -14,9 +14,22 @@ Repair ends its installs between groups (`Repairer::ListReplacedParts`). If a re
 
 **What failed.** Keeping a lost record above such a write would make permitted, acknowledged writes unreadable.
 
-**What remains a rule for callers.** A lost record that was copied from another store carries no highest layer. Without a lost leaf too, a write below a higher record becomes
-visible once compaction has moved that record down, or below a trim that left no tombstone.
+**Without a lost leaf,** a write also became visible below a trim that left no tombstone, and below a record that compaction had moved down. The store now refuses such a write or trim if its change log
+has the higher change in the same generation (`CheckChangeOrder`). A gateway holds the range lock of a request until all of its parts are stored, so within a generation the layers of one block only grow, and replication is never refused.
 
-**Cost.** Such a mutation waits for a read of its leaves.
+`RandomWorkload` now makes those writes and requires exactly these refusals. It accepts the refusal of `CheckLayerOrder` only over a lost record that the model has, and only in a replica that has had a higher layer. Its installs also begin within a layer group.
 
-**Tests.** `LostLeafTest.MutationBelowARecordOfALostLeafIsRefused`, `LostLeafTest.WriteInADeletedLayerReplacesALostRecord` and `CrashTest.MutationsInAnyLayerShowNoWrongContentOverLostLeaves`.
+**What remains a rule for callers.** In each of these cases the store has the same input as for a request that it must serve. These wider refusals were rejected after reading the callers, and not built.
+
+| case | why it is not refused |
+|---|---|
+| The change log has dropped the higher change, or the higher record was installed. | The store would have to refuse by the replica's highest layer. But a request that was withdrawn for lack of space returns in its old layer, after requests for other blocks in a higher one. It would wait for ever. |
+| The higher change is of an earlier generation. | After `metadata recover`, an owner can continue below the layer of a trim that left no record. Its write must be visible. |
+| The write lies below a lost record that was copied from another store. | That record has no highest layer. A write into the layer of a cancelled snapshot looks the same, and would wait for ever if the block has no other copy. |
+
+The workload still omits writes below a dropped trim, and installs below a trim.
+
+**Cost.** Such a mutation waits for a read of its leaves. A write below the highest layer of its generation scans that generation's changes.
+
+**Tests.** `LostLeafTest.MutationBelowARecordOfALostLeafIsRefused`, `LostLeafTest.WriteInADeletedLayerReplacesALostRecord`, `CrashTest.MutationsInAnyLayerShowNoWrongContentOverLostLeaves` and `LayerOrderTest`,
+with the expected failures `KnownBugWriteBelowAForgottenTrimBecomesVisible` and `KnownBugWriteBelowACopiedLostRecordBecomesVisible`.

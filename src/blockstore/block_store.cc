@@ -181,7 +181,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(CheckLayers(segment, blocks, {stamp.layer, stamp.layer + 1}));
+    PETAL_RETURN_IF_ERROR(
+        CheckChange(segment, {stamp.version, blocks, stamp.layer, ChangeKind::kWrite}));
     PETAL_RETURN_IF_ERROR(space_.AdmitRecords(segment, blocks, {stamp.layer, stamp.layer + 1},
                                               {count, count}, IsDeferrable(&stamp)));
     BeginWriteRecord(RecordType::kWrite, segment, stamp);
@@ -199,7 +200,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(CheckLayers(segment, blocks, {stamp.layer, stamp.layer + 1}));
+    PETAL_RETURN_IF_ERROR(
+        CheckChange(segment, {stamp.version, blocks, stamp.layer, ChangeKind::kZero}));
     PETAL_RETURN_IF_ERROR(space_.AdmitZero(segment, blocks, stamp.layer, IsDeferrable(&stamp)));
     BeginWriteRecord(RecordType::kZero, segment, stamp);
     AppendValues(record_, blocks);
@@ -401,6 +403,11 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
 
   Status CheckLayers(SegmentId segment, BlockRange blocks, LayerRange layers) {
     return CheckLayerOrder(pager_, segment, state_.GetReplica(segment), blocks, layers);
+  }
+
+  Status CheckChange(SegmentId segment, const Change& change) {
+    PETAL_RETURN_IF_ERROR(CheckChangeOrder(state_.GetReplica(segment), change));
+    return CheckLayers(segment, change.blocks, {change.layer, change.layer + 1});
   }
 
   bool IsDeferrable(const WriteStamp* stamp) const {

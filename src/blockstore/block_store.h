@@ -193,7 +193,7 @@ class BlockStore {
   virtual bool HasSpaceForReplica(SegmentId segment) const = 0;
 
   // Stores whole blocks in stamp.layer. Sets progress.last and progress.acknowledged from `stamp`,
-  // and appends a kWrite change.
+  // and appends a kWrite change. Fails with FailedPrecondition as index/layer_order.h describes.
   virtual Status Write(SegmentId segment, const WriteStamp& stamp, uint64_t first_block,
                        ByteSpan data) = 0;
 

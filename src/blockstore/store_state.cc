@@ -300,6 +300,10 @@ bool StoreState::ApplyToReplica(const RecordHeader& header, ByteReader& reader, 
       while (reader.GetRemainingSize() > 0) {
         const Change& change = replica.changes.emplace_front(ReadChange(reader));
         if (!IsValidRange(change.blocks) || change.kind > ChangeKind::kRepair) return false;
+        if (change.kind != ChangeKind::kRepair &&
+            change.version.generation == replica.progress.last.generation) {
+          replica.highest_change_layer = std::max(replica.highest_change_layer, change.layer);
+        }
       }
       return true;
     case RecordType::kPagesImage:
@@ -363,6 +367,11 @@ bool StoreState::ApplyWrite(const RecordHeader& header, ByteReader& reader, Repl
   }
   const bool has_snapshot = stamp.layer > replica.layers.head || !replica.layers.snapshots.empty();
   if (keeps_replaced && has_snapshot) replica.replaced_blocks.AddHidingWrite(stamp.version, blocks);
+  if (replica.changes.empty() ||
+      replica.changes.back().version.generation != stamp.version.generation) {
+    replica.highest_change_layer = 0;
+  }
+  replica.highest_change_layer = std::max(replica.highest_change_layer, stamp.layer);
   replica.progress.last = stamp.version;
   replica.progress.acknowledged = stamp.acknowledged;
   replica.changes.push_back({stamp.version, blocks, stamp.layer,

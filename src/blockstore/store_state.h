@@ -18,6 +18,8 @@ struct Replica {
   ReplicaProgress progress;
   LayerSet layers;
   std::deque<Change> changes;
+  // Bounds the layers of the writes and trims in `changes` of the generation of progress.last.
+  Layer highest_change_layer = 0;
   LeafDirectory leaves;
   BlockIndex index;  // The unpaged records: those from leaves.GetEndBlock() on.
   // The replica counts as absent, and remains only until its leaves have released their data.

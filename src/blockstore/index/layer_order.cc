@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/coverage.h"
 #include "blockstore/index/layer_groups.h"
 
 namespace petal::blockstore {
@@ -23,6 +24,20 @@ bool HasVisibleLostRecord(const IndexView& index, BlockRange blocks, Layer layer
     return lost.IsEmpty() || IndexView::VisitRunPages(page, run_blocks, check_page);
   });
   return has_lost_record;
+}
+
+// Returns whether `change` lies below `earlier`, and the index may not keep it there.
+bool MayBecomeVisibleAbove(const Replica& replica, const Change& change, const Change& earlier) {
+  if (earlier.kind == ChangeKind::kRepair || earlier.layer <= change.layer ||
+      std::max(earlier.blocks.begin, change.blocks.begin) >=
+          std::min(earlier.blocks.end, change.blocks.end)) {
+    return false;
+  }
+  if (earlier.kind == ChangeKind::kWrite)
+    return !replica.layers.HasLiveLayer(change.layer, earlier.layer);
+  const ReplicaProgress& progress = replica.progress;
+  const bool has_all_tombstones = !progress.IsComplete() && earlier.version > progress.run_start;
+  return change.kind == ChangeKind::kWrite && !has_all_tombstones;
 }
 
 }  // namespace
@@ -47,6 +62,21 @@ Status CheckLayerOrder(IndexPager& pager, SegmentId segment, const Replica& repl
     return absl::FailedPreconditionError(
         fmt::format("the lost index of blocks [{}, {}) may have had records above layer {}",
                     range.begin, range.end, layers.end - 1));
+  }
+  return absl::OkStatus();
+}
+
+Status CheckChangeOrder(const Replica& replica, const Change& change) {
+  if (change.layer >= replica.highest_change_layer) return absl::OkStatus();
+  for (auto earlier = replica.changes.rbegin();
+       earlier != replica.changes.rend() &&
+       earlier->version.generation == change.version.generation;
+       ++earlier) {
+    if (!MayBecomeVisibleAbove(replica, change, *earlier)) continue;
+    MarkCovered("blockstore.change_out_of_layer_order");
+    return absl::FailedPreconditionError(
+        fmt::format("blocks [{}, {}) have an earlier change in layer {}, which is above layer {}",
+                    earlier->blocks.begin, earlier->blocks.end, earlier->layer, change.layer));
   }
   return absl::OkStatus();
 }

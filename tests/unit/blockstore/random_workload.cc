@@ -132,13 +132,29 @@ void RandomWorkload::ConfirmMutations(uint64_t count) {
   }
 }
 
-bool RandomWorkload::IsLayerOrderError(const Status& status, SegmentId segment,
-                                       Layer last_layer) const {
-  if (index_mode_ != IndexMode::kPaged || GetReplica(segment).layers.IsLive(last_layer))
-    return false;
-  return absl::IsUnavailable(status) ||
-         (absl::IsFailedPrecondition(status) &&
-          GetCoverageCounts()["blockstore.leaf_lost"] > initial_lost_leaf_count_);
+bool RandomWorkload::IsLayerOrderError(const Status& status, SegmentId segment, BlockRange blocks,
+                                       Layer last_layer) {
+  const ModelReplica& replica = GetReplica(segment);
+  if (replica.layers.IsLive(last_layer) || highest_layers_[segment] <= last_layer) return false;
+  if (absl::IsUnavailable(status)) return index_mode_ == IndexMode::kPaged;
+  if (!absl::IsFailedPrecondition(status)) return false;
+  // The model then does not know the lost records.
+  if (is_damage_allowed_)
+    return GetCoverageCounts()["blockstore.leaf_lost"] > initial_lost_leaf_count_;
+  const Layer live_layer = GetLayerGroup(replica.layers, last_layer).end - 1;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    const auto visible = replica.FindVisible(block, live_layer);
+    if (visible != replica.records.end() && visible->second.kind == RecordKind::kLost) return true;
+  }
+  return false;
+}
+
+bool RandomWorkload::CheckOrderRefusal(const Status& status, SegmentId segment,
+                                       const Change& change) {
+  if (!GetReplica(segment).IsBelowLoggedChange(change.layer, change.blocks, change.kind))
+    return IsLayerOrderError(status, segment, change.blocks, change.layer);
+  EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+  return true;
 }
 
 bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_count) {
@@ -165,12 +181,16 @@ void RandomWorkload::Write(SegmentId segment) {
   const WriteStamp stamp = DrawStamp(segment);
   const BlockRange blocks = DrawBlocks(max_write_blocks_);
   if (keeps_layer_order_ && stamp.layer < GetReplica(segment).layers.head &&
-      OverlapsTrimWithoutGap(segment, blocks))
+      OverlapsTrimWithoutGap(segment, blocks) &&
+      !GetReplica(segment).IsBelowLoggedChange(stamp.layer, blocks, ChangeKind::kWrite))
     return;
   const std::string data = MakeBlocks(next_value_, blocks.GetCount());
   const Status status = host_.GetStore().Write(segment, stamp, blocks.begin, AsBytes(data));
-  if (IsLayerOrderError(status, segment, stamp.layer) || !CheckAdmission(status, blocks.GetCount()))
+  if (CheckOrderRefusal(status, segment,
+                        {stamp.version, blocks, stamp.layer, ChangeKind::kWrite}) ||
+      !CheckAdmission(status, blocks.GetCount()))
     return;
+  RaiseHighestLayer(segment, stamp.layer);
   ModelRecords written;
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
     written[{block, stamp.layer}] = MakeDataRecord(segment, block, next_value_++);
@@ -183,11 +203,13 @@ void RandomWorkload::Zero(SegmentId segment) {
   BlockRange blocks = DrawBlocks(random_.DrawChance(removal_probability_ / 4) ? block_limit_ : 8);
   if (random_.DrawChance(0.05)) blocks.end = blocks.begin;
   const Status status = host_.GetStore().Zero(segment, stamp, blocks);
-  if (IsLayerOrderError(status, segment, stamp.layer)) return;
+  if (CheckOrderRefusal(status, segment, {stamp.version, blocks, stamp.layer, ChangeKind::kZero}))
+    return;
   if (host_.GetOptions().log_block_count != 0 &&
       !CheckAdmission(status, kTombstoneReserveBlockCount))
     return;
   ASSERT_EQ(status, absl::OkStatus());
+  RaiseHighestLayer(segment, stamp.layer);
   if (GetReplica(segment).progress.IsComplete()) trims_without_gap_[segment].push_back(blocks);
   RecordMutation([=](ModelStore& model) { model.replicas[segment].Zero(stamp, blocks); });
 }
@@ -200,8 +222,11 @@ void RandomWorkload::Install(SegmentId segment) {
   if (random_.DrawChance(0.3)) layers.begin = DrawLiveLayer(segment);
   if (random_.DrawChance(0.3)) layers.end = layers.begin + random_.DrawBetween(1, 3);
   if (keeps_layer_order_) {
-    layers.begin = GetLayerGroup(replica.layers, std::min(layers.begin, replica.layers.head)).begin;
-    if (!allows_any_end_layer_) layers.end = GetLayerGroup(replica.layers, layers.end - 1).end;
+    layers.begin = std::min(layers.begin, replica.layers.head);
+    if (!allows_any_end_layer_) {
+      layers = {GetLayerGroup(replica.layers, layers.begin).begin,
+                GetLayerGroup(replica.layers, layers.end - 1).end};
+    }
     if (OverlapsTrimWithoutGap(segment, blocks)) layers.end = LayerRange().end;
   }
   const Layer max_layer = replica.layers.head + (keeps_layer_order_ ? 0 : 1);
@@ -227,8 +252,9 @@ void RandomWorkload::Install(SegmentId segment) {
   const bool log_change = random_.DrawChance(0.5);
   const Status status =
       host_.GetStore().Install(segment, blocks, layers, set.records, AsBytes(set.data), log_change);
-  if (IsLayerOrderError(status, segment, layers.end - 1)) return;
+  if (IsLayerOrderError(status, segment, blocks, layers.end - 1)) return;
   if (!CheckAdmission(status, set.data.size() / kBlockSize)) return;
+  for (const BlockRecord& record : set.records) RaiseHighestLayer(segment, record.layer);
   RecordMutation([=](ModelStore& model) {
     model.replicas[segment].Install(blocks, layers, installed, log_change);
   });

@@ -23,7 +23,7 @@ class RandomWorkload {
   void AllowDamage() { is_damage_allowed_ = true; }
   // From now on, mutations keep to the order of layers that RecordKind::kLost relies on.
   void KeepLayerOrder() { keeps_layer_order_ = true; }
-  // Despite KeepLayerOrder, writes may be in any layer, and installs may end in any.
+  // Despite KeepLayerOrder, writes may be in any layer, and installs may begin and end in any.
   void AllowAnyEndLayer() { allows_any_end_layer_ = true; }
   // From now on, RunOperations calls BlockStore::EnableReplacedBlocks.
   void KeepReplacedBlocks() { keeps_replaced_blocks_ = true; }
@@ -52,8 +52,14 @@ class RandomWorkload {
 
   void RecordMutation(Mutation mutation);
   void ConfirmMutations(uint64_t count);
-  // Returns whether `status` is from CheckLayerOrder, for a mutation up to `last_layer`.
-  bool IsLayerOrderError(const Status& status, SegmentId segment, Layer last_layer) const;
+  // Returns whether CheckLayerOrder may have given `status` to a mutation up to `last_layer`.
+  bool IsLayerOrderError(const Status& status, SegmentId segment, BlockRange blocks,
+                         Layer last_layer);
+  // Returns whether the change log or a lost record prevents a Write or Zero, and checks `status`.
+  bool CheckOrderRefusal(const Status& status, SegmentId segment, const Change& change);
+  void RaiseHighestLayer(SegmentId segment, Layer layer) {
+    highest_layers_[segment] = std::max(highest_layers_[segment], layer);
+  }
   bool CheckAdmission(const Status& status, uint64_t data_block_count);
   bool OverlapsTrimWithoutGap(SegmentId segment, BlockRange blocks);
   void Write(SegmentId segment);
@@ -82,8 +88,11 @@ class RandomWorkload {
   bool allows_any_end_layer_ = false;
   bool keeps_replaced_blocks_ = false;
   bool uses_commit_pairs_ = false;
-  // Repair installs nothing below these trims, whose tombstones depend on the records below them.
+  // Their tombstones depend on the records below them. Repair installs nothing below these trims,
+  // and the store refuses writes there only while its change log has them.
   std::map<SegmentId, std::vector<BlockRange>> trims_without_gap_;
+  // Of all records and tombstones that each replica has ever had.
+  std::map<SegmentId, Layer> highest_layers_;
   uint64_t next_value_ = 1;
   ModelStore model_;
   ModelStore confirmed_model_;

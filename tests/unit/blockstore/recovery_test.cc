@@ -293,7 +293,9 @@ TEST_F(RecoveryTest, SurvivesArbitraryCommitsAndRecords) {
     refusal_count += status.ok() ? 0 : 1;
     if (!status.ok()) continue;
     EXPECT_TRUE(host.ReadRecords(kSegment, {0, 1000}).ok());
-    for (int i = 0; i < 12; ++i) EXPECT_TRUE(Write(i, MakeBlocks(1)).ok());
+    // In the first generation, they would lie below its trims.
+    for (uint64_t i = 0; i < 12; ++i)
+      EXPECT_TRUE(GetStore().Write(kSegment, {{2, i + 1}}, i, AsBytes(MakeBlocks(1))).ok());
   }
   EXPECT_GT(refusal_count, 0);
 }

@@ -90,6 +90,19 @@ bool ModelReplica::HasLiveLayer(Layer begin, Layer end) const {
   return false;
 }
 
+bool ModelReplica::IsBelowLoggedChange(Layer layer, BlockRange blocks, ChangeKind kind) const {
+  return std::ranges::any_of(changes, [&](const Change& change) {
+    if (change.layer <= layer ||
+        std::max(change.blocks.begin, blocks.begin) >= std::min(change.blocks.end, blocks.end))
+      return false;
+    if (change.kind == ChangeKind::kZero) {
+      return kind == ChangeKind::kWrite &&
+             (progress.IsComplete() || change.version <= progress.run_start);
+    }
+    return change.kind == ChangeKind::kWrite && !HasLiveLayer(layer, change.layer);
+  });
+}
+
 bool ModelReplica::ShowsOnlyContentOf(const ModelReplica& expected) const {
   const auto get_visible = [](const ModelReplica& replica, uint64_t block, Layer layer) {
     const auto visible = replica.FindVisible(block, layer);

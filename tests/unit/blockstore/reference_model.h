@@ -27,6 +27,8 @@ struct ModelReplica {
   // Returns records.end() if `block` has no record at or below `layer`.
   ModelRecords::const_iterator FindVisible(uint64_t block, Layer layer) const;
   bool HasLiveLayer(Layer begin, Layer end) const;
+  // Returns whether the store must refuse a Write or Zero because of a logged change above it.
+  bool IsBelowLoggedChange(Layer layer, BlockRange blocks, ChangeKind kind) const;
   uint64_t CountDataBlocks() const;
   // Returns whether each live layer sees for each block a kLost record, or what it sees in
   // `expected`. Data may appear as kDamaged, with its checksum.
