@@ -355,7 +355,8 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   Status status = StoreWrite(store_.GetBlocks(), request, stamp, data);
   if (absl::IsUnavailable(status) && store_.ReleaseNeededBlocks())
     status = StoreWrite(store_.GetBlocks(), request, stamp, data);
-  if (block_repairer_ != nullptr) block_repairer_->HandleWrite(request.blocks);
+  if (status.ok() && block_repairer_ != nullptr)
+    block_repairer_->HandleWrite(request.blocks, request.layer);
   if (status.ok()) return IoResult::kOk;
   if (absl::IsResourceExhausted(status)) {
     MarkCovered("storage.out_of_space");

@@ -255,6 +255,7 @@ void BlockRepairer::AddDamagedBlocks(BlockRange blocks) {
   if (is_in_pass_) reported_during_step_.Add(blocks);
   if (damaged_.Contains(blocks) && !has_groups_) return;
   InsertBlocks(blocks);
+  written_ = {};
   has_new_damage_ = true;
   is_reported_ = false;
   pass_count_ = conclusive_pass_count_ = answered_pass_count_ = 0;
@@ -268,9 +269,17 @@ void BlockRepairer::AddSuspectBlocks(BlockRange blocks) {
   Wake();
 }
 
-void BlockRepairer::HandleWrite(BlockRange blocks) {
-  // A snapshot may still see the damaged record.
-  if (damaged_.Overlaps(blocks)) SchedulePass(kMinRetryDelay);
+// A snapshot may still see the damaged record, and then only the first write to each layer can
+// change the result of a pass. A pass for every write would take the repair window from copies.
+void BlockRepairer::HandleWrite(BlockRange blocks, Layer layer) {
+  if (!damaged_.Overlaps(blocks)) return;
+  if (std::exchange(written_layer_, layer) != layer ||
+      written_.GetRangeCount() >= kMaxExactRangeCount) {
+    written_ = {};
+  }
+  if (written_.Contains(blocks)) return;
+  written_.Add(blocks);
+  SchedulePass(kMinRetryDelay);
 }
 
 void BlockRepairer::HandleViewChange() {
@@ -362,6 +371,7 @@ Task<> BlockRepairer::VerifySuspectBlocks() {
 }
 
 Task<> BlockRepairer::RunPass() {
+  MarkCovered("repair.damage_pass");
   has_new_damage_ = false;
   RestoreFailures failures;
   uint64_t unrestored_count = 0;

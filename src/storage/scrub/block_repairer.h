@@ -71,7 +71,8 @@ class BlockRepairer {
   void AddDamagedBlocks(BlockRange blocks);
   // Some of `blocks` may be damaged.
   void AddSuspectBlocks(BlockRange blocks);
-  void HandleWrite(BlockRange blocks);
+  // Call it once a write to `layer` is stored.
+  void HandleWrite(BlockRange blocks, Layer layer);
   void HandleViewChange();
 
   void ReportDamage(pb::ServerHeartbeat::Store& heartbeat);
@@ -101,6 +102,9 @@ class BlockRepairer {
   RangeSet reported_during_step_;
   bool is_in_pass_ = false;
   RangeSet suspects_;
+  // The writes to `written_layer_` that have overlapped `damaged_` since the last new damage.
+  RangeSet written_;
+  Layer written_layer_ = 0;
   // The records that the last pass could not restore.
   uint64_t unrestored_count_ = 0;
   // Since the last new damage: the passes that have ended, and the consecutive ones in which every
