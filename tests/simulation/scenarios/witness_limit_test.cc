@@ -290,6 +290,26 @@ TEST_F(WitnessLimitTest, TwoImagesWaitIfTheLeaderHasHeardTheirServersSinceItsBoo
   EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
+// The parameter is the delay in milliseconds from the takeover to the start of storage-1.
+class RegistrationDuringSealTest : public WitnessLimitTest,
+                                   public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, RegistrationDuringSealTest, ::testing::Range(50, 3050, 100));
+
+TEST_P(RegistrationDuringSealTest, TwoImagesWaitForTheOwner) {
+  RestoreImagesBesideASilentOwner();
+  GetStorage(1).PowerOff();
+  simulation_.RunFor(1s);
+  network_.SetLinkLatency(cluster_.FindLeader()->GetName(), "storage-0", 100ms);
+  cluster_
+      .CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", GetParam() * 1ms)
+      .IgnoreError();
+  GetStorage(1).Start();
+  simulation_.RunFor(5s);
+  ASSERT_EQ(GetGateway(1).ListDisks().size(), 1);
+  EXPECT_TRUE(ReadFirstBlock(1).empty());
+}
+
 class RetiredSubstituteTest : public WitnessLimitTest {
  protected:
   RetiredSubstituteTest()

@@ -146,6 +146,10 @@ void RuleRunner::AddStore(SegmentId id, StoreId store, SegmentFacts& facts) cons
 
 void RuleRunner::UpdateStores(SegmentId id, SegmentFacts& facts) const {
   for (auto& [store, store_facts] : facts.stores) store_facts = CollectStoreFacts(id, facts, store);
+  // A store may have registered as unproven. The wait does not end here, because `facts.segment`
+  // lacks the watermarks that a restarted owner has reported since.
+  if (context_.state.FindSegment(id) != nullptr && AwaitsOwnerWitness(context_, id, facts))
+    facts.awaits_owner_witness = true;
 }
 
 StoreId RuleRunner::ChooseCandidate(SegmentId id, const SegmentConfig& config) {
