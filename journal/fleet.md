@@ -71,7 +71,7 @@ For comparison, 0.2.0 held 600,000 a second with two copies and without gateways
 
 The test destroyed two servers 2.7 s after a first one, without waiting for the repair. If that repair is late, all three copies can be gone, and destroying the three together stalled 4 of 8 runs.
 The test keeps that schedule, and prints the cluster's events when it fails. It accepts unanswered requests only if a segment had a replica on each of the three destroyed servers
-and has no other current one, and no further segment is unavailable. Any other stall is a defect of petal.
+and has no other current one, if each disk with such a request has such a segment, and if no further segment is unavailable. Any other stall is a defect of petal.
 
 ## The rehearsal
 

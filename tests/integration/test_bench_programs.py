@@ -1,6 +1,7 @@
 """Runs each program in bench/ at its smallest size, so that none breaks unnoticed."""
 
 import json
+import lzma
 import os
 import re
 import subprocess
@@ -183,6 +184,12 @@ def test_fleet_verifies_three_copies_through_every_fault(fleet, directory):
     lost_segments = list_lost_segments(fleet)
     print(f"lost segments: {lost_segments}")
     assert lost_segments, result
+    # The load reports one unanswered request for each disk, and skips that disk's read-back.
+    lost_disks = {disk for disk, _ in lost_segments}
+    (summary_path,) = (directory / "output").rglob("*.summary.xz")
+    for message in json.loads(lzma.decompress(summary_path.read_bytes()))["errors"]["messages"]:
+        match = re.fullmatch(r"disk (\S+): .*; it was never answered", message)
+        assert match and match[1] in lost_disks, message
     wait_until(lambda: fleet.query_cluster("status")["unavailable_segment_count"]
                == len(lost_segments), "only the lost segments are unavailable")
 

@@ -35,15 +35,69 @@ def list_problem_kinds(cluster: LocalCluster) -> set[str]:
     return {problem["kind"] for problem in cluster.run_json("status")["problem_details"]}
 
 
-def check_unless_bypassed(cluster: LocalCluster, condition: Callable[[], bool],
-                          description: str) -> None:
-    """`condition` holds at once, or else an event names a bypass and it holds afterwards."""
-    if condition():
+def get_event_epoch(cluster: LocalCluster) -> int:
+    return max(int(event["epoch"]) for event in cluster.run_json("events"))
+
+
+def list_bypassed_servers(cluster: LocalCluster, start_epoch: int) -> set[str]:
+    """Returns the servers that events show as bypassed or down at any time after `start_epoch`."""
+    servers = set()
+    for event in cluster.run_json("events"):
+        match = re.search(r"(storage-\d+) (?:is|are) (bypassed|down|used again|up)", event["text"])
+        if match is None:
+            continue
+        if match[2] in ("bypassed", "down") or event["epoch"] > start_epoch:
+            servers.add(match[1])
+        else:
+            servers.discard(match[1])
+    return servers
+
+
+def check_unless_bypassed(cluster: LocalCluster, start_epoch: int,
+                          list_causes: Callable[[], list[set[str]]], description: str) -> None:
+    """`list_causes` returns, for each deviation, the servers whose bypass would explain it.
+
+    One of those must have been bypassed after `start_epoch`, and the deviation must end.
+    """
+    if not (causes := list_causes()):
         return
+
     # A server that the machine does not schedule in time is bypassed until it answers.
-    wait_until(lambda: re.search("(is|are) (bypassed|down)", cluster.run("events")),
-               f"an event explains why this is false: {description}")
-    wait_until(condition, description)
+    def are_deviations_explained() -> bool:
+        bypassed_servers = list_bypassed_servers(cluster, start_epoch)
+        return all(servers & bypassed_servers for servers in causes)
+    wait_until(are_deviations_explained,
+               f"a bypass of one of each of {causes} explains why this is false: {description}")
+    wait_until(lambda: not list_causes(), description)
+
+
+def check_copies(cluster: LocalCluster, start_epoch: int, disk: str, copy_count: int,
+                 racks: dict[str, str] | None = None) -> None:
+    """Each segment has `copy_count` current replicas, on different servers or `racks`."""
+    def list_causes() -> list[set[str]]:
+        details = cluster.run_json("disk", "show", disk)
+        assert details["copy_count"] == copy_count
+        causes = []
+        for segment in details["segments"]:
+            servers = {replica["server"] for replica in segment["replicas"]}
+            current = {replica["server"] for replica in segment["replicas"]
+                       if replica["state"] == "current"}
+            domains = {racks[server] for server in current} if racks else current
+            if len(current) > copy_count:
+                # A substitute stays until the bypassed server is current again.
+                causes.append(servers)
+            elif len(domains) < copy_count:
+                assert len(servers) >= copy_count, segment
+                causes.append(servers - current)
+        return causes
+    check_unless_bypassed(cluster, start_epoch, list_causes,
+                          f"each segment of {disk} has {copy_count} current copies")
+
+
+def list_problem_causes(cluster: LocalCluster) -> list[set[str]]:
+    servers = set(cluster.list_nodes("storage"))
+    return [servers & {problem.get("node")} or servers
+            for problem in cluster.run_json("status")["problem_details"]]
 
 
 def create_written_disk(cluster: LocalCluster, *options: object, server_count: int) -> str:
@@ -60,10 +114,9 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     racks = {server["name"]: server["rack"] for server in cluster.run_json("server", "list")}
     for segment in cluster.run_json("disk", "show", "vm")["segments"]:
         assert len({racks[replica["server"]] for replica in segment["replicas"]}) == 3
-    check_unless_bypassed(
-        cluster, lambda: all(sorted(map(racks.get, servers)) == ["rack-0", "rack-1", "rack-2"]
-                             for servers in list_copy_sets(cluster, "vm")),
-        "each rack has a current replica of each segment")
+    check_copies(cluster, 0, "vm", 3, racks)
+    start_epoch = get_event_epoch(cluster)
+    cluster.wait_until_healthy()
     (tmp_path / "image").write_bytes(b"x" * MIB)
     for count in (2, 3):
         cluster.run("disk", "create", f"created-{count}", "--size", "1G", "--copies", count)
@@ -75,10 +128,8 @@ def test_commands_choose_the_copy_count(new_cluster: LocalCluster, tmp_path: Pat
     assert len(disks) == 6
     for disk in disks:
         count = int(disk.split("-")[1])
-        assert cluster.run_json("disk", "show", disk)["copy_count"] == count
-        check_unless_bypassed(cluster, lambda: has_copies(cluster, disk, count),
-                              f"{disk} has {count} current copies")
-    check_unless_bypassed(cluster, lambda: not list_problem_kinds(cluster),
+        check_copies(cluster, start_epoch, disk, count)
+    check_unless_bypassed(cluster, start_epoch, lambda: list_problem_causes(cluster),
                           "no problem is reported")
 
     create = ("disk", "create", "new", "--size", "1G")
@@ -191,8 +242,10 @@ def test_drain_and_growth_keep_three_copies_under_load(new_cluster: LocalCluster
         cluster.manage("add-servers", "--count", 1)
         wait_until(lambda: any("storage-4" in servers for servers in list_copy_sets(cluster, "vm")),
                    "the new server has a replica")
+        # A server that has returned before this epoch is current once the cluster is healthy.
+        start_epoch = get_event_epoch(cluster)
         cluster.wait_until_healthy()
-    check_unless_bypassed(cluster, lambda: has_copies(cluster, "vm", 3), "vm has 3 current copies")
+    check_copies(cluster, start_epoch, "vm", 3)
     cluster.scrub_disk("vm")
 
 
