@@ -16,4 +16,4 @@ A refused flatten of 0.6.0 stays `paused` until a new command repeats or cancels
 
 **Cost.** None.
 
-**Tests.** The two `refused_with_the_reason` tests in `test_mixed_releases.py`.
+**Tests.** The two `refused_with_the_reason` tests in `test_mixed_releases.py`. `test_export_of_a_snapshot_by_0_5_0_is_refused_before_its_timeout` is expected to fail.

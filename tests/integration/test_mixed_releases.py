@@ -1,7 +1,11 @@
 """Programs of this release and of an earlier one give commands to each other's clusters."""
 
+import time
+from pathlib import Path
+
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import (MAX_FEATURE_LEVEL, MIB, PETAL_BINARY, LocalCluster, get_release_binary,
                            run_checked, run_process, wait_until)
 from nbd_io import connect_nbd, has_pattern, write_pattern
@@ -186,3 +190,19 @@ def test_import_and_export_of_0_5_0_are_refused_with_the_reason(cluster, tmp_pat
         result = run_process(*old_command, "--timeout", 60, "disk", *arguments)
         assert result.returncode == 1
         assert result.stderr.endswith("supports only level 2; upgrade it\n")
+
+
+@mark_known_bug("an export of a snapshot by 0.5.0 prints its refusal only after its timeout")
+def test_export_of_a_snapshot_by_0_5_0_is_refused_before_its_timeout(
+        cluster: LocalCluster, tmp_path: Path) -> None:
+    timeout_seconds = 20
+    wait_until(lambda: cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL,
+               "the feature level rises")
+    cluster.run("disk", "create", "vm", "--size", DISK_SIZE)
+    cluster.run("snapshot", "create", "vm@image")
+    start_time = time.monotonic()
+    result = run_process(get_release_binary("0.5.0"), "--config", cluster.config_path, "--timeout",
+                         timeout_seconds, "disk", "export", "vm@image", tmp_path / "copy")
+    elapsed_seconds = time.monotonic() - start_time
+    assert result.returncode == 1 and "supports only level 2; upgrade it" in result.stderr
+    check_promise(elapsed_seconds < timeout_seconds, f"the refusal took {elapsed_seconds:.1f} s")
