@@ -15,5 +15,14 @@ hide packet loss at the server. It would also miss the case at hand, in which th
 `LossyLinkToTheLeaderBypassesNoServer` keeps the default timers under test, in the simulator, which has no scheduling noise.
 
 **Recurrence.** It failed once more under ASan, at a load average of 200 on 32 cores, with the same event: the server "answers much later than other servers".
-The gateway's requests to that server pass through the test's proxy, so a pause of either process beyond the scaled 106 ms is again a second fault. The logs do not
-show which one paused. The test is unchanged; it needs a machine that runs only `make test`.
+The gateway's requests to that server pass through the test's proxy, so a pause of the proxy beyond the scaled 106 ms is again a second fault.
+
+| experiment | proxy in Python | `cat` forwards the gateway's connections |
+|---|---|---|
+| One thread holds the interpreter's lock for 200 ms, once a second. | 1 of 1 runs failed | 0 of 3 |
+| The cluster shares one core with 70 busy loops. | 2 of 3 | 2 of 12 |
+
+In `/proc/PID/task/*/schedstat`, the proxy's threads waited 170 to 370 ms for the core, and the server at most 80 ms. One such thread stops all the others if it holds the lock.
+The proxy therefore hands the gateway's connections to `cat`. The test's limits, timers and assertions are unchanged.
+
+**What remains.** `cat` needs a core too, and waited up to 160 ms there, which is eleven times the load of the first failure. The server then is late for the gateway, and its bypass is correct.

@@ -1,11 +1,13 @@
 """A TCP proxy that delays the connections of some processes as packet loss would."""
 
 import contextlib
+import functools
 import glob
 import os
 import random
 import socket
 import struct
+import subprocess
 import threading
 import time
 
@@ -49,12 +51,16 @@ class LossyProxy:
 
     Each transmission on a connection of a process in `lossy_pids`, in either direction,
     is lost with LOSS_PROBABILITY, and the data behind it waits for the retransmission.
+
+    `cat` takes over the connections of the processes in `direct_pids`. On a busy machine, a
+    descheduled thread that holds the interpreter's lock would delay them by hundreds of ms.
     """
 
     def __init__(self, port: int, target_host: str) -> None:
         self.port = port
         self.target_host = target_host
         self.lossy_pids: list[int] = []
+        self.direct_pids: list[int] = []
         # The segments that were lost MAX_LOSS_COUNT times, and then delivered.
         self.long_delay_count = 0
         self.random = random.Random(port)
@@ -84,16 +90,17 @@ class LossyProxy:
             replies.join()
 
     def forward_data(self, source: socket.socket, target: socket.socket, client_port: int) -> None:
-        is_lossy_by_pid: dict[int, bool] = {}
+        is_client = functools.cache(lambda pid: has_connection(pid, client_port, self.port))
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
-                pids = self.lossy_pids
-                for pid in pids - is_lossy_by_pid.keys():
-                    is_lossy_by_pid[pid] = has_connection(pid, client_port, self.port)
-                if any(is_lossy_by_pid[pid] for pid in pids):
+                if any(map(is_client, self.lossy_pids)):
                     self.wait_for_delivery()
                 target.sendall(data)
+                if any(map(is_client, self.direct_pids)):
+                    subprocess.run(["cat"], stdin=source.fileno(), stdout=target.fileno(),
+                                   stderr=subprocess.DEVNULL)
+                    break
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
 

@@ -102,6 +102,8 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
         # In the default proportion to probe_timeout. With 16 ms, the gateway also finds the server
         # silent on a busy machine, and the link is no longer the only fault.
         restart_with_long_timeouts(cluster, 'suspicion_timeout = "106ms"\n')
+        # A pause of the proxy on the gateway's path to the server would be such a fault too.
+        proxies["storage-1"].direct_pids = [cluster.get_pid("gateway-0")]
         uri = cluster.create_attached_disk("disk", DISK_SIZE)
         states = [server["state"] for server in cluster.run_json("status")["metadata_servers"]]
         leader = f"metadata-{states.index('leader')}"
