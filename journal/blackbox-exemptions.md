@@ -16,6 +16,8 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 | A bypass without a spare was trusted. | Removed. It excuses a wait only after an acknowledged write, and that write fails the new check `second copy` if another server was reachable. |
 | Without a majority, the loss of any server excused all requests. | Narrowed to the segments with that server in their write set. |
 | The stall limit was 15 s. | The default is 8 s. `make test` keeps 15 s for its busy machine. |
+| The failover from one server had the same limit, and one copy passed for 5 s. | Both have a quarter of it. At a load average of 130 on 32 cores, the longest such failover in 240 s of faults took 0.36 s. |
+| The failure of any gateway excused a failed snapshot. | Narrowed to the gateways of the snapshot's disks. |
 | The time of `disk attach` was not checked. | It has the stall limit. |
 | Resizes were not covered. | A separate disk grows every 2 s. The disks under load do not. |
 

@@ -19,8 +19,10 @@ READ_LEASE_SECONDS = 3.0
 MINIMUM_STALL_SECONDS = 0.1
 # A guest may take the requests of one burst from its connections in any order.
 REORDERING_SECONDS = 0.25
-# No write may have one copy once a second server has been reachable for this long.
-REJOIN_SECONDS = 5.0
+# The share of the stall limit that the bypass or the return of one storage server may take.
+FAILOVER_SHARE = 0.25
+# These stop one storage server of a healthy cluster, unless their event has another node.
+SINGLE_FAULT_NAMES = ("kill_server", "pause_server", "terminate_node", "flap_server")
 
 
 class Stall(NamedTuple):
@@ -198,6 +200,21 @@ def check_availability(record: Record, stall_limit_seconds: float) -> Iterator[V
                         f"{stall.seconds:.1f} s after {find_stall_cause(record, stall)}")
 
 
+def check_failover_times(record: Record, stall_limit_seconds: float) -> Iterator[Violation]:
+    """F1: the failure of one storage server, without any other, has a shorter limit."""
+    for stall in list_stalls(record, FAILOVER_SHARE * stall_limit_seconds):
+        start = stall.end - stall.seconds
+        # An earlier fault may have left a repair, an election or a lease to wait for.
+        events = [event for event in record.list_events(*FAULT_KINDS, "fence", "full", "flood")
+                  if event.overlaps(start - READ_LEASE_SECONDS, stall.end)]
+        nodes = {node for event in events for node in event.nodes}
+        if (stall.seconds < stall_limit_seconds and len(nodes) == 1
+                and nodes <= Topology(record).storage_servers
+                and all(event.name in SINGLE_FAULT_NAMES for event in events)):
+            yield Violation("failover time", f"the {record.describe_request(stall.request)} waited "
+                            f"{stall.seconds:.1f} s after {events[0].name}")
+
+
 def check_attach_times(record: Record, stall_limit_seconds: float) -> Iterator[Violation]:
     """A takeover serves no client until it ends, so `disk attach` has the limit of a request."""
     topology = Topology(record)
@@ -215,9 +232,10 @@ def check_attach_times(record: Record, stall_limit_seconds: float) -> Iterator[V
                             f"after {find_stall_cause(record, stall)}")
 
 
-def check_second_copies(record: Record) -> Iterator[Violation]:
+def check_second_copies(record: Record, stall_limit_seconds: float) -> Iterator[Violation]:
     """P7: no write or trim has a write set of one server, unless no other one is reachable."""
     topology = Topology(record)
+    rejoin_seconds = FAILOVER_SHARE * stall_limit_seconds
     for disk_map in record.list_events("map"):
         segments = {index for index, replicas in enumerate(disk_map.segments)
                     if len(get_write_set(replicas)) == 1}
@@ -230,7 +248,7 @@ def check_second_copies(record: Record) -> Iterator[Violation]:
             reachable = servers.intersection(*(
                 topology.find_possible_members(period, record.clients[request.client_id].nodes[0])
                 for period in topology.periods
-                if period.start < request.end and request.start - REJOIN_SECONDS < period.end))
+                if period.start < request.end and request.start - rejoin_seconds < period.end))
             if len(reachable) > 1:
                 yield Violation("second copy", f"the {record.describe_request(request)} got one "
                                 f"copy, although {', '.join(sorted(reachable))} were reachable")
@@ -360,6 +378,20 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
                                     or start <= crash.start <= request.end) for crash in crashes)
 
 
+def may_abort_snapshot(record: Record, snapshot: Event) -> bool:
+    """Only the failure or the change of the owner of a disk of its group aborts a snapshot."""
+    disks = {member.disk for member in record.list_events("snapshot")
+             if member.name == snapshot.name}
+    # A disk without a load client, as during a move or a scan, may be attached to any gateway.
+    gateways = {client.nodes[0] for disk in disks for client in (
+        list_attached_loads(record, disk, snapshot.start, snapshot.end) or record.clients.values())}
+    gateways |= {attach.nodes[0] for attach in record.list_events("attach")
+                 if attach.disk in disks and attach.overlaps(snapshot.start, snapshot.end)}
+    return any(event.disk in disks if event.kind == "fence" else gateways.intersection(event.nodes)
+               for event in record.list_events("outage", "crash", "fence")
+               if event.overlaps(snapshot.start, snapshot.end))
+
+
 def check_errors(record: Record) -> Iterator[Violation]:
     crashes, full_intervals = record.list_events("crash"), record.list_events("full")
     for request in record.requests:
@@ -371,13 +403,7 @@ def check_errors(record: Record) -> Iterator[Violation]:
                 full.overlaps(flatten.start, flatten.end) for full in full_intervals)):
             yield Violation("unexpected error",
                             f"in [{flatten.start:.6f}, {flatten.end:.6f}]: {flatten.error}")
-    # Only a change of a disk's owner aborts a snapshot.
-    gateways = {client.nodes[0] for client in record.clients.values()}
-    owner_changes = [event for event in record.list_events("outage", "crash", "fence")
-                     if event.kind == "fence" or gateways.intersection(event.nodes)]
     for snapshot in record.list_events("snapshot"):
-        if snapshot.error and not any(
-                event.overlaps(snapshot.start, snapshot.end) for event in owner_changes
-                if event.kind != "fence" or event.disk == snapshot.disk):
+        if snapshot.error and not may_abort_snapshot(record, snapshot):
             yield Violation("unexpected error",
                             f"in [{snapshot.start:.6f}, {snapshot.end:.6f}]: {snapshot.error}")

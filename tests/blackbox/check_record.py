@@ -8,7 +8,8 @@ from collections import Counter
 from pathlib import Path
 
 from availability_checks import (MINIMUM_STALL_SECONDS, check_attach_times, check_availability,
-                                 check_errors, check_second_copies, find_stall_cause, list_stalls)
+                                 check_errors, check_failover_times, check_second_copies,
+                                 find_stall_cause, list_stalls)
 from data_checks import (check_disk_data, check_expulsions, check_fences, check_read_back,
                          find_cut_starts)
 from record import FAULT_KINDS, MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
@@ -28,7 +29,9 @@ def check_record(record: Record, stall_limit_seconds: float) -> list[Violation]:
         violations += check_disk_data(record, disk.disk, cut_starts)
     return [*violations, *check_fences(record), *check_expulsions(record), *check_read_back(record),
             *check_errors(record), *check_availability(record, stall_limit_seconds),
-            *check_attach_times(record, stall_limit_seconds), *check_second_copies(record)]
+            *check_attach_times(record, stall_limit_seconds),
+            *check_failover_times(record, stall_limit_seconds),
+            *check_second_copies(record, stall_limit_seconds)]
 
 
 def format_counts(counts: Counter[str]) -> str:

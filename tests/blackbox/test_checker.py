@@ -300,13 +300,24 @@ def test_attach_time(stopped_nodes, is_exempt):
     assert find_failed_checks([], events) == (set() if is_exempt else {"attach time"})
 
 
+@pytest.mark.parametrize("write_end, nodes, other_events, expected", [
+    (12, ["storage-0"], [], set()), (13, ["storage-0"], [], {"failover time"}),
+    (13, ["metadata-0"], [], set()), (13, ["storage-0", "storage-2"], [], set()),
+    (13, ["storage-0"], [Event("crash", 5, 8, name="kill_leader", nodes=["metadata-0"])], set()),
+    (13, ["storage-0"], [Event("crash", 5, 6, name="kill_leader", nodes=["metadata-0"])],
+     {"failover time"})])
+def test_failure_of_one_server_has_a_shorter_limit(write_end, nodes, other_events, expected):
+    events = [Event("crash", 10, 20, name="terminate_node", nodes=nodes), *other_events]
+    assert find_failed_checks([make_write(1, 10, write_end)], events) == expected
+
+
 @pytest.mark.parametrize("spares, events, expected", [
     ({}, [], {"second copy"}), ({2: "spare"}, [], set()),
     ({}, [Event("full", 1, 40)], {"second copy"}),
     ({}, [Event("partition", 1, 40, nodes=["storage-2"], peers=["gateway-0", "storage-1"])],
      {"second copy"}),
-    ({}, [Event("crash", 1, 20, nodes=["storage-2"])], {"second copy"}),
-    ({}, [Event("crash", 1, 26, nodes=["storage-2"])], set())])
+    ({}, [Event("crash", 1, 27, nodes=["storage-2"])], {"second copy"}),
+    ({}, [Event("crash", 1, 28, nodes=["storage-2"])], set())])
 def test_write_gets_a_second_copy(spares, events, expected):
     events = [make_map(1, {0: "offline", 1: "current", **spares}),
               Event("crash", 0, 40, nodes=["storage-0"]), *events]
@@ -442,6 +453,14 @@ def test_fenced_client_does_not_make_a_disk_shared(stopped_nodes, error, expecte
 def test_fence_excuses_only_an_aborted_snapshot_of_its_disk(disk, expected):
     snapshot = Event("snapshot", 10, 15, disk, "first", error="aborted")
     assert find_failed_checks([], [FENCE, snapshot]) == expected
+
+
+@pytest.mark.parametrize("gateway, expected", [
+    ("gateway-0", set()), ("gateway-1", {"unexpected error"})])
+def test_only_the_failure_of_its_owner_excuses_an_aborted_snapshot(gateway, expected):
+    events = [Event("snapshot", 10, 15, "disk", "first", error="aborted"),
+              Event("crash", 11, 12, nodes=[gateway])]
+    assert find_failed_checks([], events, move_time=50) == expected
 
 
 @pytest.mark.parametrize("write_start, has_takeover, expected", [
