@@ -11,5 +11,6 @@ a segment was re-mirrored. Its first success covered only the re-mirrored segmen
 Reporting those segments as unavailable was rejected: it would hide their single copy from `status`, and cancel the disk's snapshots.
 
 **Cost.** The offline replica is still dropped only after the re-mirroring. If that takes longer than the command waits, or no server can take the segment, the command fails and says so.
+So it does if the re-mirroring finds damage in further segments, which only a repetition gives up. An independent tester (a model) of the fix found that this error blamed a failed server.
 
-**Tests.** `LastCopyTest.RecoveryGivesUpAnOfflineCopyBeforeItsExpulsion`, which fails without the fix, and the two tests after it.
+**Tests.** `LastCopyTest.RecoveryGivesUpAnOfflineCopyBeforeItsExpulsion`, which fails without the fix, and the three tests after it.

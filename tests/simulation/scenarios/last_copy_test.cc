@@ -221,6 +221,18 @@ TEST_F(LastCopyTest, RecoveryWithoutASecondServerFailsAndKeepsTheOfflineCopy) {
   CheckRestoration();
 }
 
+TEST_F(LastCopyTest, RecoveryNamesDamageThatItsRemirroringFinds) {
+  CorruptFirstBlock(*left_);
+  CorruptBlock(*left_, /*write=*/1, /*offset=*/kStripeSize);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_EQ(RunRequest(kReadFirstBlock, 6s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  ASSERT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'", 1min).status()),
+              ::testing::HasSubstr("segment 1 has damaged blocks"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  EXPECT_EQ(GetState(*right_), "");
+}
+
 TEST_F(LastCopyTest, RecoveryIsRefusedBesideAnOfflineCopyThatNoBlockNeeds) {
   ASSERT_OK(TakeOffline(*right_));
   simulation_.RunFor(6s);

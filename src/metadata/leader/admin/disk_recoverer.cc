@@ -94,6 +94,12 @@ std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {
   for (const uint32_t index : ListSegmentsToRecover(disk)) {
     const SegmentId id{disk.record.id(), index};
     if (!losses_.CoversSegment(id)) {
+      if (context_.damage.FindDamage(id)) {
+        return fmt::format(
+            "segment {} has damaged blocks that have waited for a server only since this command "
+            "started; start that server, or run the command again to give them up too",
+            index);
+      }
       return fmt::format(
           "segment {} waits for a server that failed after this command started; start it, or run "
           "the command again to give it up too",
