@@ -13,6 +13,17 @@ If an append fails, the file is truncated, and an empty file refuses every write
 
 A restarted gateway takes its predecessor for [another gateway](gateway3-2-reader-fails-qemu-nbd-writes.md), except in the generations that the record has verified. Each write of the proxy and each heartbeat verifies the present one.
 
+**What failed.** An independent tester (a model) of this fix lost a write in two ways, each with a gateway restart:
+
+| problem | solution |
+|---|---|
+| If `runtime_directory` was full when the proxy connected, there was no file to truncate. | The file is then created empty. If that fails too, the connection is closed. |
+| Beyond 16,384 ranges, the gateway omitted a write that its rounded ranges covered, but a rewritten file did not say how to round. | The file has the alignment, so loading it repeats the same steps. |
+
+**Open.** That tester also found that `blockdev-del` during a disconnection sends no `NBD_CMD_DISC`. The next `blockdev-add` then keeps the record, and gets `EIO` where others have written. 0.6.0 does not have that.
+The gateway sees the same process and the same negotiation as in a reconnection, which may repeat an abandoned write, so it must refuse both. `status` reports it, and a further `blockdev-del` ends it.
+The expected failure is `test_storage_daemon_writes_after_it_has_opened_the_disk_again[True]`.
+
 **Cost.** While such a process runs, another client's write of new bytes costs one `write` call, and each heartbeat visits the disk's segments. A record takes up to 2 MiB in `runtime_directory`.
 A proxy now gets `EIO` after a gateway restart too, where [another client has written](gateway3-2-reader-fails-qemu-nbd-writes.md).
 

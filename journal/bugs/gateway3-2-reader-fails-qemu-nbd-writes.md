@@ -22,6 +22,10 @@ A close does not separate the runs, because this proxy repeats W in both. One `E
 Run 1 replaces no acknowledged write, and the read has returned the latest one (P2), but W breaks N4 for the proxy's client. The expected failure is `test_write_that_qemu_nbd_delays_follows_no_later_read`.
 The same two runs with a write instead of the read lose data, so there the gateway refuses both.
 
+**Open: an open during an outage.** An independent tester (a model) of this fix found that a proxy which opens a `--shared` disk while its gateway cannot acquire it gets `EIO` for the owner's *earlier* writes. 0.6.0 does not have that.
+The owner can still write after the open, and a version has no time, so the gateway must count them. No fix was attempted: a longer negotiation ends after 30 s (N7), and would keep the proxy from a disk with one unavailable segment.
+`status` reports it. The expected failure is `test_proxy_writes_after_it_has_opened_a_shared_disk_in_an_outage`.
+
 **Cost.** A proxy's writes still fail where another client has written, until it is restarted. That includes the destination of a live migration between two `qemu-storage-daemon` processes.
 The rule for other gateways can refuse too much: it also counts a flatten, and a write through this gateway in a generation that ended before a heartbeat verified it.
 

@@ -11,7 +11,7 @@ import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import MIB, run_checked, wait_until
+from local_cluster import MIB, run_checked, run_process, wait_until
 from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK
@@ -152,6 +152,53 @@ def test_empty_record_refuses_every_write(new_cluster, uri):
             handle.pwrite(OLD_BLOCK, 0)
 
 
+def get_record_directory(cluster, uri):
+    with run_reconnecting_qemu_nbd(cluster, uri):
+        [directory] = cluster.directory.glob("gateway-0/**/proxies")
+    (cluster.directory / "proxy.pid").unlink()
+    wait_until(lambda: not any(directory.iterdir()), "the record is removed")
+    return directory
+
+
+def test_record_that_cannot_be_written_protects_a_later_write(new_cluster, uri):
+    (get_record_directory(new_cluster, uri) / "temporary").mkdir()
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with delay_write(proxy, proxy_uri):
+            with connect_nbd(uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            restart_gateway(new_cluster)
+        assert read_first_block(uri) == NEW_BLOCK
+
+
+def test_proxy_cannot_open_the_disk_without_a_record_file(new_cluster, uri):
+    directory = get_record_directory(new_cluster, uri)
+    directory.rmdir()
+    directory.touch()
+    result = run_process("qemu-nbd", "--format", "raw", "--fork", "--socket",
+                         new_cluster.directory / "refused.sock", uri)
+    assert result.returncode != 0
+    write_all_segments(uri)
+
+
+def test_rounded_record_protects_a_later_write(new_cluster, uri):
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with connect_raw(uri) as writer:
+            # More than 16,384 separate ranges, so the gateway rounds them to whole blocks.
+            for start in range(MIB, MIB + 17 * 2000, 2000):
+                offsets = range(start, start + 2000, 2)
+                writer.sendall(b"".join(encode_request(WRITE, offset, b"x") for offset in offsets))
+                replies = len(offsets) * SUCCESS_REPLY
+                assert receive_bytes(writer, len(replies)) == replies
+        hand_over_gateway(new_cluster)
+        with connect_nbd(uri) as handle:
+            # The first of these rewrites the file, and the last is within the second's block.
+            for offset in (2 * MIB, 0, 512):
+                handle.pwrite(b"n" * 512, offset)
+        restart_gateway(new_cluster)
+        with connect_nbd(proxy_uri) as handle, pytest.raises(nbd.Error):
+            handle.pwrite(b"o" * 512, 512)
+
+
 def test_status_reports_a_refusal_until_the_proxy_exits(new_cluster, uri):
     with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
         with connect_nbd(uri) as handle:
@@ -166,7 +213,19 @@ def test_status_reports_a_refusal_until_the_proxy_exits(new_cluster, uri):
         write_all_segments(proxy_uri)
 
 
-def test_storage_daemon_writes_after_it_has_opened_the_disk_again(new_cluster, uri):
+def check_write_succeeds(uri):
+    with connect_nbd(uri) as handle:
+        try:
+            handle.pwrite(NEW_BLOCK, 0)
+        except nbd.Error as error:
+            assert error.errno == "EIO"
+            check_promise(False, "a write from before the proxy opened the disk refuses its write")
+
+
+@pytest.mark.parametrize("loses_connection", [False, pytest.param(True, marks=mark_known_bug(
+    "without NBD_CMD_DISC, the gateway cannot tell a new block device from a reconnection"))])
+def test_storage_daemon_writes_after_it_has_opened_the_disk_again(new_cluster, uri,
+                                                                  loses_connection):
     socket_path = new_cluster.directory / "daemon.sock"
     with subprocess.Popen(
             ["qemu-storage-daemon", "--chardev", "stdio,id=qmp", "--monitor", "chardev=qmp",
@@ -183,14 +242,30 @@ def test_storage_daemon_writes_after_it_has_opened_the_disk_again(new_cluster, u
         try:
             execute_command("qmp_capabilities", {})
             execute_command("blockdev-add", node)
-            write_all_segments(uri)
+            if loses_connection:
+                new_cluster.stop_node("gateway-0")
             execute_command("blockdev-del", {"node-name": "disk"})
+            if loses_connection:
+                new_cluster.manage("start-node", "gateway-0")
+            write_all_segments(uri)
             execute_command("blockdev-add", node)
             execute_command("block-export-add",
                             {"type": "nbd", "id": "disk", "node-name": "disk", "writable": True})
-            write_all_segments(f"nbd+unix:///disk?socket={socket_path}")
+            check_write_succeeds(f"nbd+unix:///disk?socket={socket_path}")
         finally:
             daemon.kill()
+
+
+@mark_known_bug("the gateway cannot tell whether the owner has written since the proxy's open")
+def test_proxy_writes_after_it_has_opened_a_shared_disk_in_an_outage(new_cluster, uri):
+    write_all_segments(attach_second_gateway(new_cluster))
+    new_cluster.kill_nodes(*METADATA_NODES, signal_number=signal.SIGSTOP)
+    with contextlib.ExitStack() as stack:
+        try:
+            _, proxy_uri = stack.enter_context(run_reconnecting_qemu_nbd(new_cluster, uri))
+        finally:
+            new_cluster.kill_nodes(*METADATA_NODES, signal_number=signal.SIGCONT)
+        check_write_succeeds(proxy_uri)
 
 
 @mark_known_bug("the gateway cannot tell this write from one that was sent after the read")

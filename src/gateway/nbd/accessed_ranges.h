@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/range_set.h"
@@ -21,6 +22,10 @@ class AccessedRanges {
   }
   // In bytes, ascending.
   std::vector<BlockRange> ListRanges() const;
+
+  // A new object that is given another's alignment and then its ranges rounds as that one does.
+  uint64_t GetAlignment() const { return alignment_; }
+  void RaiseAlignment(uint64_t alignment) { alignment_ = std::max(alignment_, alignment); }
 
  private:
   void AddAligned(BlockRange bytes);

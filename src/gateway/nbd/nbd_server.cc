@@ -157,7 +157,11 @@ class NbdServer::Connection final : public StreamHandler {
       case NbdNegotiation::State::kSucceeded:
         StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
         ReportClient(/*is_connected=*/true);
-        if (proxies_.record != nullptr) proxies_.record->Save();
+        // Without a file, the next gateway process would admit this proxy's abandoned writes.
+        if (proxies_.record != nullptr && !proxies_.record->Save()) {
+          Close();
+          break;
+        }
         return length + transmission_->Consume(data.subspan(length));
       case NbdNegotiation::State::kEnded:
         stream_->SetReadingPaused(true);

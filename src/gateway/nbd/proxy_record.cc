@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <utility>
@@ -31,11 +32,14 @@ void ProxyRecord::Load() {
     ApplyEntry(LoadStruct<Entry>(rest));
 }
 
-void ProxyRecord::Save() {
-  if (file_.IsOpen() || path_.empty()) return;
+bool ProxyRecord::Save() {
+  if (file_.IsOpen() || path_.empty()) return file_.IsOpen();
   const Status status = RewriteFile();
   if (!std::exchange(has_logged_error_, !status.ok()) && !status.ok())
     spdlog::warn("{}", GetMessage(status));
+  // An empty file needs neither a data block nor a file descriptor.
+  return status.ok() || mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) == 0 ||
+         errno == EEXIST;
 }
 
 void ProxyRecord::RemoveFile() {
@@ -70,6 +74,8 @@ void ProxyRecord::ApplyEntry(const Entry& entry) {
     case Entry::Kind::kVerifiedGeneration:
       verified_generations_[entry.key] = entry.value;
       return;
+    case Entry::Kind::kAlignment:
+      return foreign_writes_.RaiseAlignment(entry.key);
     case Entry::Kind::kRefusal:
       has_refusal_ = true;
       return;
@@ -88,7 +94,7 @@ bool ProxyRecord::AddEntry(const Entry& entry) {
 }
 
 std::vector<ProxyRecord::Entry> ProxyRecord::ListEntries() const {
-  std::vector<Entry> entries;
+  std::vector<Entry> entries = {{Entry::Kind::kAlignment, foreign_writes_.GetAlignment()}};
   for (const BlockRange bytes : foreign_writes_.ListRanges())
     entries.push_back({Entry::Kind::kForeignWrite, bytes.begin, bytes.end - bytes.begin});
   for (const auto& [segment, generation] : verified_generations_)

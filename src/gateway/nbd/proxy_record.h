@@ -25,8 +25,8 @@ class ProxyRecord {
   void Initialize(std::span<const SegmentHistory> histories);
   // A file that is empty or unreadable refuses every write.
   void Load();
-  // Brings the file up to date, if it is not.
-  void Save();
+  // Brings the file up to date, or else creates it empty. Returns false if there is still no file.
+  bool Save();
   void RemoveFile();
 
   // For a write through this gateway, before it is submitted.
@@ -41,12 +41,17 @@ class ProxyRecord {
   bool HasRefusal() const { return has_refusal_; }
 
  private:
-  // The file is an array of these.
+  // The file is an array of these. Applying them in order reproduces the record exactly.
   struct Entry {
-    enum class Kind : uint64_t { kForeignWrite = 1, kVerifiedGeneration = 2, kRefusal = 3 };
+    enum class Kind : uint64_t {
+      kForeignWrite = 1,
+      kVerifiedGeneration = 2,
+      kRefusal = 3,
+      kAlignment = 4
+    };
 
     Kind kind;
-    // An offset and a length, or a segment and a generation.
+    // An offset and a length, a segment and a generation, or only an alignment.
     uint64_t key = 0;
     uint64_t value = 0;
   };
