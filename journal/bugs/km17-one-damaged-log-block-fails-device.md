@@ -1,4 +1,4 @@
-# KM17: one damaged log block fails its device
+# KM17: one damaged log block fails its device (partly open)
 
 **Found by** an audit (by a model) of relaxed tests.
 
@@ -29,6 +29,8 @@ Parity blocks in the data area were rejected for that reason: their delayed writ
 
 - A header links to 11 earlier blocks, and the verification of a header reads the block before it. So 10 to 12 consecutive damaged overflow blocks can break the chain, although a ring of 20 MiB or more has a parity group for each.
   The header has no space for more links.
+- In any log, a batch that finishes a group in the spare block leaves the parity of the next group to the next commit. If a power loss tears that commit's batch, and a block of the new group, written a moment earlier,
+  is damaged too, `Open` fails. One of 5,000 runs of the damage workload met this. Writing that parity earlier would only move the gap to the next batch; closing it takes a second spare block for each group, which is not built.
 - The records need format version 4, because 0.6.0 rejects an unknown record. A log that overflows is protected once a checkpoint that began at that version has ended.
 - A store that is full to its last block has no space for a table or for spare blocks. It gets them at its next start with space.
 
@@ -36,5 +38,5 @@ Parity blocks in the data area were rejected for that reason: their delayed writ
 A store whose index exceeds 1/8 of its ring writes 1.6% more log, and 12 to 133 KiB for each checkpoint. One that overflows reserves 15 to 340 more blocks, and reads two headers instead of one for 11 overflow blocks.
 
 **Tests.** `MetadataRepairTest.OpenReconstructsALogBlockBesideTornParity`, `MetadataRepairTest.ScrubRewritesDamagedParity`, `ParityTableTest.FullStoreGetsATableFromItsOverwriteReserve`,
-`MetadataSpaceTest.DamagedStartOfAnOverflowingLogIsReconstructed`, `LogOverflowTest` and `CrashTest.DamageToAnyLogBlockLosesNothing`, each of which fails without its fix, and the expected failure
-`LogOverflowTest.KnownBugTwelveAdjacentOverflowBlocksFailOpen`.
+`MetadataSpaceTest.DamagedStartOfAnOverflowingLogIsReconstructed`, `LogOverflowTest` and `CrashTest.DamageToAnyLogBlockLosesNothing`, each of which fails without its fix, and the expected failures
+`LogOverflowTest.KnownBugTwelveAdjacentOverflowBlocksFailOpen` and `MetadataRepairTest.KnownBugFirstBlockOfAGroupHasNoParityBeforeATornBatch`.

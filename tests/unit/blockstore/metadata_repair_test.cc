@@ -1,4 +1,5 @@
 #include <absl/functional/function_ref.h>
+#include <gtest/gtest-spi.h>
 
 #include "blockstore/device_format.h"
 #include "unit/blockstore/random_workload.h"
@@ -92,6 +93,42 @@ TEST_F(MetadataRepairTest, OpenReconstructsALogBlockBesideTornParity) {
     ASSERT_EQ(crashed.GetStore().GetProperties(), properties) << round;
   }
   EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], kParityGroupSize);
+}
+
+// A batch finishes the first group in the spare block, so the parity of the second group waits for
+// the next batch. Of that one, only the commit block reaches the drive.
+TEST_F(MetadataRepairTest, KnownBugFirstBlockOfAGroupHasNoParityBeforeATornBatch) {
+  SimulatedDrive& drive = host.GetDrive();
+  // No checkpoint then ends a batch near the end of the first group.
+  host.GetOptions().log_block_count = 700;
+  host.Close();
+  ASSERT_EQ(host.Format(), absl::OkStatus());
+  const auto superblock = LoadStruct<Superblock>(*drive.CopyImage().at(0));
+  // Returns the drive's content before the next commit.
+  const auto write_batch = [&](uint64_t end_sequence) {
+    while (sequence < end_sequence) SetNextProperties();
+    const uint64_t flush_count = drive.GetCounters().flush_count;
+    EXPECT_TRUE(host.GetSimulation().RunUntil(
+        [&] { return drive.GetCounters().flush_count > flush_count; }, 1s));
+    return drive.CopyImage();
+  };
+  while (sequence < 100) SetNextProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  // Open writes the first group's parity block, so the next write is to the spare one.
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  DriveImage image = write_batch(2 * kParityGroupSize + 4);
+  const DriveImage next_image = write_batch(2 * kParityGroupSize + 8);
+  for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location)
+    image[location] = next_image.at(location);
+  const auto open_with_damage = [&](uint64_t log_block_index) {
+    host.Close();
+    drive.RestoreImage(image);
+    drive.MakeUnreadable(superblock.GetLogLocation(log_block_index) * kBlockSize);
+    return host.Open();
+  };
+  ASSERT_EQ(open_with_damage(kParityGroupSize - 1), absl::OkStatus());
+  const Status status = open_with_damage(kParityGroupSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "cannot read the log");
 }
 
 TEST_F(MetadataRepairTest, ScrubRewritesDamagedParity) {
