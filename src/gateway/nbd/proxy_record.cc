@@ -35,7 +35,7 @@ void ProxyRecord::Load() {
 bool ProxyRecord::Save() {
   if (file_.IsOpen() || path_.empty()) return file_.IsOpen();
   const Status status = RewriteFile();
-  if (!std::exchange(has_logged_error_, !status.ok()) && !status.ok())
+  if (!std::exchange(has_save_failed_, !status.ok()) && !status.ok())
     spdlog::warn("{}", GetMessage(status));
   // An empty file needs neither a data block nor a file descriptor.
   return status.ok() || mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) == 0 ||
@@ -89,7 +89,8 @@ bool ProxyRecord::AddEntry(const Entry& entry) {
       WriteAll(file_, path_, AsStringView(GetStructBytes(entry))).ok())
     return true;
   file_ = FileDescriptor();
-  Save();
+  // After a failure, the periodic Save retries, so that no write waits for a whole rewrite.
+  if (!has_save_failed_) Save();
   return file_.IsOpen();
 }
 

@@ -66,7 +66,7 @@ class ProxyRecord {
   // Open only while the file is up to date.
   FileDescriptor file_;
   size_t appended_count_ = 0;
-  bool has_logged_error_ = false;
+  bool has_save_failed_ = false;
   AccessedRanges foreign_writes_;
   // By segment: since Initialize, no other gateway has written it in a generation up to this one.
   std::map<uint32_t, uint32_t> verified_generations_;
