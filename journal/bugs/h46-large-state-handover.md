@@ -22,4 +22,4 @@ Beside 64 waiting writes of 32 MiB, in two handovers each at a load average of 1
 **Cost.** The copy of a write that ends before the pause stays in memory until the successor has finished the other copied writes. Writes that arrive during the copy are still copied in the pause.
 
 **Tests.** `test_handover_payloads.py`. Its `test_pause_copies_no_payload_of_waiting_writes` was an expected failure that limited the size of the memory file, which does not show when it was filled.
-It now reads both amounts from the log, and checks the data after two handovers.
+It now reads both amounts from the log, and checks the data after two handovers. `test_gateway_serves_after_it_has_copied_the_payloads` checks the order from outside the process.

@@ -3,19 +3,24 @@
 import contextlib
 import os
 import re
+import select
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from handover_proxy import start_handover
-from local_cluster import MIB
+from local_cluster import MIB, wait_until
 from nbd_io import BLOCK_SIZE, connect_nbd
-from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
-from test_gateway_handover import runtime_directory  # noqa: F401
+from raw_nbd import DISCONNECT, SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
+from test_gateway_handover import runtime_directory, select_transport  # noqa: F401
 
 FLUSH = 3
 WRITE_LENGTH = 8 * MIB
+# An attempt fails if the scheduler delays the test for 2 s.
+MAX_ATTEMPT_COUNT = 5
+MAX_HANDOVER_COUNT = 100
 
 
 def submit_write(client, payload):
@@ -48,6 +53,52 @@ def test_handover_message_excludes_the_payload_of_waiting_writes(state_files):
     assert message_size < WRITE_LENGTH // 2
 
 
+def read_copied_bytes(cluster):
+    """Returns what the last handover has copied before its pause, and in it."""
+    return tuple(map(int, re.findall(r"copied (\d+) bytes of writes before the pause, and (\d+) in",
+                                     cluster.read_log("gateway-0"))[-1]))
+
+
+def get_payload_file_bytes(pid):
+    byte_count = 0
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if "memfd:petal-payloads" in os.readlink(path):
+                byte_count += path.stat().st_size
+    return byte_count
+
+
+def test_gateway_serves_after_it_has_copied_the_payloads(cluster, runtime_directory):  # noqa: F811
+    select_transport(cluster, "tcp")
+    uri = cluster.create_attached_disk("a", WRITE_LENGTH)
+    pid = cluster.get_pid("gateway-0")
+    with connect_raw(uri) as writer, connect_raw(uri) as flusher:
+        for node in cluster.list_nodes("storage"):
+            cluster.stop_node(node)
+        submit_write(writer, b"x" * WRITE_LENGTH)
+        for _ in range(MAX_ATTEMPT_COUNT):
+            with connect_raw(uri) as lingering, start_handover(cluster, runtime_directory) as proxy:
+                # The pause waits for 2 s for a connection that stays open after this request.
+                lingering.sendall(encode_request(DISCONNECT))
+                proxy.forward_until("prepared")
+                proxy.deliver_message()
+
+                def has_sent_state():
+                    return bool(select.select([proxy.sender], [], [], 0)[0])
+
+                wait_until(lambda: get_payload_file_bytes(pid) == WRITE_LENGTH or has_sent_state(),
+                           "the payload is copied")
+                flusher.sendall(encode_request(FLUSH))
+                assert receive_bytes(flusher, len(SUCCESS_REPLY)) == SUCCESS_REPLY
+                has_served = not has_sent_state()
+                proxy.successor.kill()
+            proxy.successor.wait()
+            if has_served:
+                return
+            wait_until(lambda: get_payload_file_bytes(pid) == 0, "the copy is freed")
+    pytest.fail("the gateway has answered no request between the copy and its pause")
+
+
 def test_pause_copies_no_payload_of_waiting_writes(cluster):
     uris = [cluster.create_attached_disk(f"disk-{index}", WRITE_LENGTH) for index in range(4)]
     payloads = [os.urandom(WRITE_LENGTH) for _ in uris]
@@ -59,10 +110,7 @@ def test_pause_copies_no_payload_of_waiting_writes(cluster):
             submit_write(client, payload)
         for _ in range(2):
             cluster.hand_over_gateway()
-            early_bytes, paused_bytes = re.findall(
-                r"copied (\d+) bytes of writes before the pause, and (\d+) in it",
-                cluster.read_log("gateway-0"))[-1]
-            assert (int(early_bytes), int(paused_bytes)) == (len(uris) * WRITE_LENGTH, 0)
+            assert read_copied_bytes(cluster) == (len(uris) * WRITE_LENGTH, 0)
         for node in cluster.list_nodes("storage"):
             cluster.manage("start-node", node)
         for client in clients:
@@ -86,8 +134,13 @@ def test_large_writes_keep_their_data_while_buffers_are_reused(cluster):
     with ThreadPoolExecutor(len(uris)) as executor:
         results = executor.map(write_until_stopped, uris)
         try:
-            for _ in range(10):
+            early_copy_count = 0
+            for _ in range(MAX_HANDOVER_COUNT):
                 cluster.hand_over_gateway()
+                early_copy_count += read_copied_bytes(cluster)[0] != 0
+                if early_copy_count == 5:
+                    break
         finally:
             stop.set()
         list(results)
+    assert early_copy_count != 0
