@@ -60,7 +60,7 @@ std::string CheckPrintableName(const std::string& text) {
 
 StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name) {
   const size_t separator = name.find('@');
-  if (separator == std::string::npos || separator + 1 == name.size()) {
+  if (separator == std::string::npos || separator != name.rfind('@') || name.ends_with('@')) {
     return MakeUsageError(
         fmt::format("'{}' names no snapshot; use DISK@SNAPSHOT, such as {}@monday", name,
                     name.substr(0, separator)));

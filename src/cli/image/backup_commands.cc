@@ -10,6 +10,7 @@
 #include "cli/image/backup_runner.h"
 #include "cli/image/image_file.h"
 #include "cli/image/image_writer.h"
+#include "cli/usage_error.h"
 #include "client/backup/increment_export.h"
 #include "client/backup/restore.h"
 
@@ -21,8 +22,9 @@ using SnapshotName = pb::AdminRequest::CreateSnapshot;
 // Accepts "SNAPSHOT" and "DISK@SNAPSHOT".
 StatusOr<std::string> ParseBaseName(const std::string& disk, const std::string& base) {
   if (base.find('@') == std::string::npos) return base;
-  if (base.starts_with(disk + "@")) return base.substr(disk.size() + 1);
-  return absl::InvalidArgumentError(
+  PETAL_ASSIGN_OR_RETURN(const SnapshotName parts, ParseSnapshotName(base));
+  if (parts.disk() == disk) return parts.snapshot();
+  return MakeUsageError(
       fmt::format("--since needs a snapshot of disk \"{}\", but {} is not one", disk, base));
 }
 
