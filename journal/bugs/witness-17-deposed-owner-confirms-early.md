@@ -14,7 +14,7 @@ The leader also ignores that `RELEASE` once the disk has changed its owner again
 - A gateway lists a disk until a leader has committed its watermarks, and the seal takes the higher of the answer and the state.
 - A gateway that has neither has acknowledged nothing in that generation.
 
-Only the leader changes, so older gateways are covered.
+Only the leader changes, so gateways of 0.6.0 are covered. One of 0.5.0 [lacks that request](witness-21-gateway-of-0.5.0-is-awaited.md), and keeps the bug until it is upgraded.
 
 **What failed.** A first attempt abandoned the seal if a higher watermark had arrived during its wait for the lease. The scenario still read old data.
 

@@ -1,4 +1,4 @@
-"""Upgraded metadata servers keep the state proven beside a leader of an earlier release."""
+"""Upgraded metadata servers serve beside a leader or a gateway of an earlier release."""
 
 import pytest
 
@@ -39,3 +39,23 @@ def test_leader_of_0_6_0_counts_a_killed_member_as_intact(new_cluster: LocalClus
     else:
         pytest.fail("the member of 0.6.0 is never elected")
     write_pattern(cluster.attach_disk("idle"), seed=1)
+
+
+def test_deposed_gateway_of_0_5_0_confirms_restarted_replicas(
+        new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
+    for node in METADATA + STORAGE + ["gateway-1"]:
+        mixed.upgrade_node(node)
+        cluster.wait_until_healthy()
+    # Its owner writes no segment, so the release of the disk carries no watermark.
+    mixed.create_attached_disk("idle", "gateway-0")
+    for node in STORAGE:
+        cluster.stop_node(node)
+    cluster.get_error("disk", "attach", "idle", "--gateway", "gateway-1", "--force",
+                      "--timeout", "3")
+    for node in STORAGE:
+        mixed.start_node(node)
+    uri = cluster.attach_disk("idle", "--force", gateway="gateway-1")
+    cluster.wait_until_healthy()
+    write_pattern(uri, seed=1)

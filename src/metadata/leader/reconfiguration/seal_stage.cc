@@ -136,8 +136,16 @@ GatewaySession* SealStage::FindFormerOwner(const SealAttempt& attempt) {
 
 void SealStage::CallFormerOwner(GatewaySession& session, std::vector<OwnerCall> calls) {
   const DiskId disk = calls.front().attempt->id.disk;
+  const Epoch record_epoch = context_.state.disks.at(disk).record.epoch();
+  // Release 0.5.0 cannot list its segments, and only confirms the update that has deposed it.
+  if (session.channel->GetPeer().feature_level() < kFeatureLevelV06) {
+    const bool has_confirmed = session.applied_epoch >= std::min(session.sent_epoch, record_epoch);
+    for (const OwnerCall& call : calls)
+      call.on_done(has_confirmed ? std::optional(Version()) : std::nullopt);
+    return;
+  }
   // The gateway applies the update that deposes it first, so its watermarks cannot rise afterwards.
-  parts_.gateways.FlushUpdate(session, context_.state.disks.at(disk).record.epoch());
+  parts_.gateways.FlushUpdate(session, record_epoch);
   pb::Request request;
   request.mutable_list_owned_segments()->set_first_disk(disk);
   request.mutable_list_owned_segments()->set_max_segment_count(1);

@@ -1,0 +1,13 @@
+# witness-21: a disk waited for a connected gateway of 0.5.0
+
+**Found by** an independent tester (a model) of [witness-17's fix](witness-17-deposed-owner-confirms-early.md), which caused it. No release has it.
+
+**Symptom.** During an upgrade, both servers of a segment crashed while the disk left a gateway of 0.5.0. They returned intact, but a segment without a committed watermark waited for `server trust`, or for that gateway's upgrade.
+
+**Cause.** The answer to `ListOwnedSegments` had become the only testimony of a deposed owner, and 0.5.0 does not know that request.
+
+**Fix.** Such a gateway testifies as it did before, by confirming the update that has deposed it.
+
+**Cost.** witness-17 remains for a gateway of 0.5.0, until it is upgraded.
+
+**Test.** `test_deposed_gateway_of_0_5_0_confirms_restarted_replicas`.
