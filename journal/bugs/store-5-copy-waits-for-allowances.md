@@ -14,6 +14,9 @@
 An allowance is at most the space below 90%, and lasts at most 7.5 s. So a pause needs a device that gains 9.5% within that time: one of under 80 GB, at 1 GB/s.
 Ending an allowance sooner needs each gateway to confirm that it has no admitted write left, which no message carries. That was not built.
 
+Seed 880287 at `93ec5f67` showed a second wait. An overwrite takes new space on a syncing replica, and yields to the allowances until 3 s after the last grant. A device with the extended fill gives no allowance,
+but each of its replies counts as a grant, so the overwrite waits for all 7.5 s. `FullMirrorTest.KnownBugExtendedFillProlongsTheWaitForAnAllowance` shows that.
+
 **Cost.** If the gateways use all of their allowances, spares and urgent repair find up to 1.5% less space.
 
 **Test.** Seed 23 of `simulator_seeds`. What remains is the expected failure `FullMirrorTest.KnownBugCopyWaitsForAnUnusedAllowance`.

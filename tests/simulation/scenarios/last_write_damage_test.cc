@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
+#include "storage/space_quota.h"
 
 namespace petal {
 namespace {
@@ -407,6 +408,20 @@ TEST_F(FullMirrorTest, KnownBugCopyWaitsForAnUnusedAllowance) {
   ASSERT_GT(get_percentage(*right_), 94);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_pause), "has_no_pause");
   EXPECT_TRUE(simulation_.RunUntil(is_copied, 10s));
+}
+
+TEST_F(FullMirrorTest, KnownBugExtendedFillProlongsTheWaitForAnAllowance) {
+  const MemoryShare memory(nullptr);
+  SpaceQuota quota(GetStore(*left_), memory, [] {});
+  const Time start_time(1h);
+  ASSERT_GT(quota.GetAllowance(quota.GetWritableBytes(), start_time), 0);
+  ASSERT_NO_FATAL_FAILURE(FillStore(*left_, 95.2));
+  quota.SetLimit(kGiB, /*has_extended_fill=*/true);
+  ASSERT_GT(quota.GetWritableBytes(), 0);
+  ASSERT_EQ(quota.GetAllowance(quota.GetWritableBytes(), start_time + 2s), 0);
+  EXPECT_TRUE(quota.IsSpaceGranted(kBlockSize, start_time + 2s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(quota.IsSpaceGranted(kBlockSize, start_time + 3s)),
+                          "IsSpaceGranted");
 }
 
 // The parameter is the length of a write, within or beyond the gateway's allowance.
