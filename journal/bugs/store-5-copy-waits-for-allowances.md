@@ -15,7 +15,8 @@ An allowance is at most the space below 90%, and lasts at most 7.5 s. So a pause
 Ending an allowance sooner needs each gateway to confirm that it has no admitted write left, which no message carries. That was not built.
 
 Seed 880287 at `93ec5f67` showed a second wait. An overwrite takes new space on a syncing replica, and yields to the allowances until 3 s after the last grant. A device with the extended fill gives no allowance,
-but each of its replies counts as a grant, so the overwrite waits for all 7.5 s. `FullMirrorTest.KnownBugExtendedFillProlongsTheWaitForAnAllowance` shows that.
+but each of its replies counted as a grant, so the overwrite waited for all 7.5 s. Allowances now count there only until 3 s after the last one, as on any other device. Reservations count as before.
+The test is `FullMirrorTest.ExtendedFillDoesNotProlongTheWaitForAnAllowance`.
 
 **Cost.** If the gateways use all of their allowances, spares and urgent repair find up to 1.5% less space.
 

@@ -94,7 +94,10 @@ uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
       has_extended_fill_
           ? 0
           : std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
-  if (writable_bytes != 0 && writable_bytes >= reserved_bytes_) last_grant_time_ = now;
+  if (writable_bytes != 0 && writable_bytes >= reserved_bytes_) {
+    last_grant_time_ = now;
+    if (!has_extended_fill_) last_allowance_time_ = now;
+  }
   Reservation& peak = allowance_peaks_.front();
   if (now >= peak.time + kPeakInterval) {
     std::shift_right(allowance_peaks_.begin(), allowance_peaks_.end(), 1);
@@ -105,11 +108,20 @@ uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
 }
 
 uint64_t SpaceQuota::GetGrantedBytes(Time now) const {
+  return GetAllowedBytes(now) + GetReservedBytes(now);
+}
+
+uint64_t SpaceQuota::GetAllowedBytes(Time now) const {
   uint64_t byte_count = 0;
   for (const Reservation& peak : allowance_peaks_) {
     if (now < peak.time + kPeakInterval + kAllowancePeriod)
       byte_count = std::max(byte_count, peak.byte_count);
   }
+  return byte_count;
+}
+
+uint64_t SpaceQuota::GetReservedBytes(Time now) const {
+  uint64_t byte_count = 0;
   for (const Reservation& reservation : reservations_) {
     if (now <= reservation.time + kReservationTimeout) byte_count += reservation.byte_count;
   }
@@ -122,7 +134,9 @@ bool SpaceQuota::IsSpaceGranted(uint64_t byte_count, Time now) const {
   // This much always fits while the device still makes grants.
   byte_count = std::min(byte_count, usage.capacity_bytes / kAllowanceDivisor);
   const uint64_t taken_bytes = usage.used_bytes + blocks_.GetKeptBlockCount() * kBlockSize;
-  return taken_bytes + byte_count + GetGrantedBytes(now) > usage.capacity_bytes;
+  const uint64_t allowed_bytes =
+      now < last_allowance_time_ + kGrantTimeout ? GetAllowedBytes(now) : 0;
+  return taken_bytes + byte_count + allowed_bytes + GetReservedBytes(now) > usage.capacity_bytes;
 }
 
 bool SpaceQuota::TakeUsageChange() {

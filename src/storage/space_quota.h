@@ -55,6 +55,9 @@ class SpaceQuota {
     Time time;
   };
 
+  // The two parts of GetGrantedBytes.
+  uint64_t GetAllowedBytes(Time now) const;
+  uint64_t GetReservedBytes(Time now) const;
   // Removes that of `connection`, and those from before `min_time`.
   void RemoveReservations(const void* connection, Time min_time);
 
@@ -80,6 +83,8 @@ class SpaceQuota {
   // The highest sum of allowances in each of the last three intervals, with its start.
   std::array<Reservation, 3> allowance_peaks_;
   Time last_grant_time_ = Time::min();
+  // As above, but without the time of the extended fill, which grants only reservations.
+  Time last_allowance_time_ = Time::min();
 };
 
 }  // namespace petal

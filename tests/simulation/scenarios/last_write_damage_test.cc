@@ -410,7 +410,7 @@ TEST_F(FullMirrorTest, KnownBugCopyWaitsForAnUnusedAllowance) {
   EXPECT_TRUE(simulation_.RunUntil(is_copied, 10s));
 }
 
-TEST_F(FullMirrorTest, KnownBugExtendedFillProlongsTheWaitForAnAllowance) {
+TEST_F(FullMirrorTest, ExtendedFillDoesNotProlongTheWaitForAnAllowance) {
   const MemoryShare memory(nullptr);
   SpaceQuota quota(GetStore(*left_), memory, [] {});
   const Time start_time(1h);
@@ -420,8 +420,7 @@ TEST_F(FullMirrorTest, KnownBugExtendedFillProlongsTheWaitForAnAllowance) {
   ASSERT_GT(quota.GetWritableBytes(), 0);
   ASSERT_EQ(quota.GetAllowance(quota.GetWritableBytes(), start_time + 2s), 0);
   EXPECT_TRUE(quota.IsSpaceGranted(kBlockSize, start_time + 2s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(quota.IsSpaceGranted(kBlockSize, start_time + 3s)),
-                          "IsSpaceGranted");
+  EXPECT_FALSE(quota.IsSpaceGranted(kBlockSize, start_time + 3s));
 }
 
 // The parameter is the length of a write, within or beyond the gateway's allowance.
