@@ -21,6 +21,9 @@
 
 `LogBlockRepairer` finds the records by searching the following blocks for their header, and first reconstructs those blocks if they are damaged too.
 
+At first only a store whose index exceeded 1/8 of its ring wrote the records. An independent tester (a model) of the fix made the index outgrow the ring within one cycle, by writes that split
+tombstones below 400 snapshots, and the start of that log had none. Every store of version 4 now writes them.
+
 **Why it is safe.** The records are ordinary log bytes, so nothing is written to a new kind of location, and no location has a new lifetime. They count as mutations for the pace of a checkpoint,
 so the bound of the log's length holds with a constant added. A reconstructed block is used only if its chained checksum matches, and if it names the location from which it was read. Before, a damaged link could direct a repair to a wrong location.
 Parity blocks in the data area were rejected for that reason: their delayed writes could reach a block that has been freed.
@@ -35,7 +38,7 @@ Parity blocks in the data area were rejected for that reason: their delayed writ
 - A store that is full to its last block has no space for a table or for spare blocks. It gets them at its next start with space.
 
 **Cost.** The capacity of a device falls by 1 to 16 blocks. One more block is written for every other finished group. Earlier releases ignore the spare blocks and the links in a commit block.
-A store whose index exceeds 1/8 of its ring writes 1.6% more log, and 12 to 133 KiB for each checkpoint. One that overflows reserves 15 to 340 more blocks, and reads two headers instead of one for 11 overflow blocks.
+At format version 4, a store writes 1.6% more log, and 12 to 133 KiB for each checkpoint. One that overflows reserves 15 to 340 more blocks, and reads two headers instead of one for 11 overflow blocks.
 
 **Tests.** `MetadataRepairTest.OpenReconstructsALogBlockBesideTornParity`, `MetadataRepairTest.ScrubRewritesDamagedParity`, `ParityTableTest.FullStoreGetsATableFromItsOverwriteReserve`,
 `MetadataSpaceTest.DamagedStartOfAnOverflowingLogIsReconstructed`, `LogOverflowTest` and `CrashTest.DamageToAnyLogBlockLosesNothing`, each of which fails without its fix, and the expected failures

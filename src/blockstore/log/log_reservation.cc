@@ -7,9 +7,6 @@ namespace {
 
 // The properties, the partial log blocks at both ends, and the largest record of a mutation.
 constexpr uint64_t kCycleOverheadBytes = 28 * kKiB;
-// From an image of the ring's size divided by this, the log may exceed 3/4 of the ring before its
-// present blocks are released. The parity blocks cover at least that much.
-constexpr uint64_t kParityRecordDivisor = 8;
 
 // Mutations add 1/8 to a checkpoint, and their effects on parts that have no image yet as much.
 uint64_t GetCheckpointSize(uint64_t image_size) { return image_size * 5 / 4; }
@@ -39,9 +36,8 @@ void LogReservation::Update() {
   if (std::exchange(image_end_, image_end) != image_end) {
     previous_peak_size_ = std::exchange(peak_size_, image_size);
   }
-  const uint64_t max_size = std::max(previous_peak_size_, peak_size_);
-  block_count_ = std::max<uint64_t>(CountOverflowBlocks(max_size), log_.GetOverflowBlockCount());
-  log_.SetParityRecordsEnabled(block_count_ > 0 || max_size > ring_bytes_ / kParityRecordDivisor);
+  block_count_ = std::max<uint64_t>(CountOverflowBlocks(std::max(previous_peak_size_, peak_size_)),
+                                    log_.GetOverflowBlockCount());
 }
 
 uint64_t LogReservation::PredictBlockCount(uint64_t added_index_bytes,

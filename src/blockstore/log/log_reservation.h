@@ -14,7 +14,7 @@ class LogReservation {
  public:
   LogReservation(const StoreState& state, LogWriter& log, uint64_t ring_bytes);
 
-  // Call after appending records. It also decides whether the log needs parity records.
+  // Call after appending records.
   void Update();
 
   uint64_t GetBlockCount() const { return block_count_; }

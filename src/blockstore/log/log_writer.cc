@@ -56,10 +56,6 @@ void LogWriter::OpenBatch() {
   InsertBatch(batches_.end());
 }
 
-void LogWriter::SetParityRecordsEnabled(bool is_enabled) {
-  parity_records_.SetEnabled(is_enabled && SupportsParityRecords());
-}
-
 uint64_t LogWriter::AppendRecord(ByteSpan record) {
   if (!checkpoint_prefix_parity_.empty()) {
     parity_records_.AddPrefix(open_commit_.checkpoint.next_replay_start.position / kLogPayloadSize,
@@ -75,9 +71,10 @@ uint64_t LogWriter::AppendRecord(ByteSpan record) {
 
 ByteVector LogWriter::TakeDueRecords() {
   ByteVector records = parity_records_.TakeRecords();
+  if (!SupportsParityRecords()) return {};
   // A commit block may follow any record, and needs space for the links.
   if (records.empty() && log_tail_.size() > kMaxTailSizeBeforeLinks &&
-      GetOverflowBlockCount() > 0 && SupportsParityRecords()) {
+      GetOverflowBlockCount() > 0) {
     return MakePaddingRecord(kLogPayloadSize - log_tail_.size());
   }
   return records;

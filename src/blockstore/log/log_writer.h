@@ -73,8 +73,6 @@ class LogWriter {
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
   ParityWriter& GetParityWriter() { return parity_writer_; }
-  // It has no effect before format version 4.
-  void SetParityRecordsEnabled(bool is_enabled);
   // See ParityRecordWriter::GetMaxCycleOverhead.
   uint64_t GetParityRecordOverhead() const {
     return SupportsParityRecords() ? parity_records_.GetMaxCycleOverhead() : 0;

@@ -27,14 +27,14 @@ uint64_t ParityRecordWriter::GetMaxCycleOverhead() const {
 void ParityRecordWriter::AddLogBlock(uint64_t index, ByteSpan block) {
   AddToParity(block, parity_[index % parity_.size()]);
   if (layout_.GetStripeStart(index + 1) != index + 1) return;
-  if (is_enabled_) AddRecords(layout_.GetStripeStart(index), parity_);
+  AddRecords(layout_.GetStripeStart(index), parity_);
   std::ranges::fill(parity_, BlockBytes());
 }
 
 // These records may lie in the groups that need them, so no log block holds a part of both copies.
 void ParityRecordWriter::AddPrefix(uint64_t index, const StripeParity& parity) {
   const uint64_t stripe_start = layout_.GetStripeStart(index);
-  if (!is_enabled_ || index == stripe_start) return;
+  if (index == stripe_start) return;
   AddRecords(stripe_start, parity);
   AppendBytes(records_, MakePaddingRecord(kLogPayloadSize));
   AddRecords(stripe_start, parity);

@@ -1,9 +1,10 @@
 #pragma once
 
-// A long log outlasts its parity blocks: later stripes reuse them, and the blocks before the start
-// of the replay, which they also cover, are overwritten. So it carries copies of its parity as
-// kParity records. Those of a stripe follow its end. Those of the blocks between the start of a
-// stripe and that of a checkpoint follow the latter, and remove those blocks from any other parity.
+// A log may become long at any time, and then outlasts its parity blocks: later stripes reuse them,
+// and the blocks before the start of the replay, which they also cover, are overwritten. So it
+// carries copies of its parity as kParity records. Those of a stripe follow its end. Those of the
+// blocks between the start of a stripe and that of a checkpoint follow the latter, and remove those
+// blocks from any other parity.
 
 #include "blockstore/byte_codec.h"
 #include "blockstore/log/log_parity.h"
@@ -17,8 +18,6 @@ class ParityRecordWriter {
   ParityRecordWriter(const LogLayout& layout, StripeParity parity)
       : layout_(layout), parity_(std::move(parity)) {}
 
-  // At first it builds no records.
-  void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
   // The most bytes that it adds to a checkpoint cycle without a later image to pay for them.
   uint64_t GetMaxCycleOverhead() const;
 
@@ -34,7 +33,6 @@ class ParityRecordWriter {
 
   const LogLayout& layout_;
   StripeParity parity_;
-  bool is_enabled_ = false;
   ByteVector records_;
 };
 

@@ -76,6 +76,40 @@ TEST_F(LogOverflowTest, AdjacentBlocksAreReconstructed) {
     EXPECT_EQ(OpenWithDamage(ListOffsets(first, first + kStride)), absl::OkStatus()) << first;
 }
 
+// Each write splits a run of pages with many layers, so the index grows much faster than the log.
+TEST_F(LogOverflowTest, BlocksFromBeforeASuddenGrowthOfTheIndexAreReconstructed) {
+  constexpr SegmentId kSegment = {1, 0};
+  constexpr uint64_t kRingBlockCount = 8 * kParityGroupSize;
+  host.GetOptions().log_block_count = kRingBlockCount;
+  ASSERT_EQ(host.Format(), absl::OkStatus());
+  BlockStore& store = host.GetStore();
+  store.EnableCommitPairs();
+  store.SetProgress(kSegment, {.gap = Gap{}});
+  replica_count = 1;
+  while (layers.head < 400) layers.snapshots.push_back(layers.head++);
+  store.SetLayers(kSegment, layers);
+  uint64_t sequence = 0;
+  for (const Layer layer : layers.snapshots)
+    ASSERT_EQ(store.Zero(kSegment, {{1, ++sequence}, {}, layer}, {0, kGiB}), absl::OkStatus());
+  for (uint64_t block = 0; locations.size() < kRingBlockCount * 9 / 8;) {
+    // The index first stays small for a checkpoint cycle.
+    for (int count = 0; count < 64; ++count) {
+      if (sequence > 2000 && block < 2 * kMiB) block += 1024;
+      ASSERT_EQ(
+          store.Write(kSegment, {{1, ++sequence}, {}, layers.head}, block, AsBytes(MakeBlocks(1))),
+          absl::OkStatus());
+    }
+    ReplicaProgress progress = store.GetProgress(kSegment);
+    progress.horizon = progress.last;
+    store.SetProgress(kSegment, progress);
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    locations = ListLogLocations(host);
+  }
+  image = host.GetDrive().CopyImage();
+  for (uint64_t offset = 0; offset < 40; offset += 3)
+    EXPECT_EQ(OpenWithDamage({offset}), absl::OkStatus()) << offset;
+}
+
 TEST_F(LogOverflowTest, KnownBugTwelveAdjacentOverflowBlocksFailOpen) {
   ASSERT_NO_FATAL_FAILURE(FillLog(12));
   const auto last = std::ranges::find_if(locations.rbegin(), locations.rend(), [&](Location each) {
