@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from handover_proxy import start_handover
-from local_cluster import MIB, wait_until
+from local_cluster import MIB, PETAL_BINARY, run_process, wait_until
 from nbd_io import BLOCK_SIZE, connect_nbd
 from raw_nbd import DISCONNECT, SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_gateway_handover import runtime_directory, select_transport  # noqa: F401
@@ -120,6 +120,21 @@ def test_pause_copies_no_payload_of_waiting_writes(cluster):
             assert handle.pread(WRITE_LENGTH, 0) == payload
 
 
+def hand_over_unless_timed_out(cluster):
+    """On a busy machine, the successor can miss a timeout. The old process must then continue."""
+    old_pid, log_length = cluster.get_pid("gateway-0"), len(cluster.read_log("gateway-0"))
+    result = run_process(PETAL_BINARY, "cluster", "start-node", "--dir", cluster.directory,
+                         "gateway-0")
+    if result.returncode == 0:
+        expected = f"handed over to process {cluster.get_pid('gateway-0')} "
+    else:
+        assert cluster.get_pid("gateway-0") == old_pid
+        expected = "this process continues: the other process has not answered within"
+    wait_until(lambda: expected in cluster.read_log("gateway-0")[log_length:],
+               f"the log has {expected!r}")
+    return result.returncode == 0
+
+
 def test_large_writes_keep_their_data_while_buffers_are_reused(cluster):
     """Writes end and start between the first copy and the pause."""
     def write_until_stopped(uri):
@@ -136,8 +151,8 @@ def test_large_writes_keep_their_data_while_buffers_are_reused(cluster):
         try:
             early_copy_count = 0
             for _ in range(MAX_HANDOVER_COUNT):
-                cluster.hand_over_gateway()
-                early_copy_count += read_copied_bytes(cluster)[0] != 0
+                if hand_over_unless_timed_out(cluster):
+                    early_copy_count += read_copied_bytes(cluster)[0] != 0
                 if early_copy_count == 5:
                     break
         finally:

@@ -213,12 +213,14 @@ def test_status_reports_a_refusal_until_the_proxy_exits(new_cluster, uri):
         write_all_segments(proxy_uri)
 
 
-def check_write_succeeds(uri):
+def check_write_succeeds(cluster, uri):
     with connect_nbd(uri) as handle:
         try:
             handle.pwrite(NEW_BLOCK, 0)
         except nbd.Error as error:
             assert error.errno == "EIO"
+            wait_until(lambda: "proxy_writes_refused" in list_problem_kinds(cluster),
+                       "the status reports the refusal")
             check_promise(False, "a write from before the proxy opened the disk refuses its write")
 
 
@@ -251,7 +253,7 @@ def test_storage_daemon_writes_after_it_has_opened_the_disk_again(new_cluster, u
             execute_command("blockdev-add", node)
             execute_command("block-export-add",
                             {"type": "nbd", "id": "disk", "node-name": "disk", "writable": True})
-            check_write_succeeds(f"nbd+unix:///disk?socket={socket_path}")
+            check_write_succeeds(new_cluster, f"nbd+unix:///disk?socket={socket_path}")
         finally:
             daemon.kill()
 
@@ -265,7 +267,7 @@ def test_proxy_writes_after_it_has_opened_a_shared_disk_in_an_outage(new_cluster
             _, proxy_uri = stack.enter_context(run_reconnecting_qemu_nbd(new_cluster, uri))
         finally:
             new_cluster.kill_nodes(*METADATA_NODES, signal_number=signal.SIGCONT)
-        check_write_succeeds(proxy_uri)
+        check_write_succeeds(new_cluster, proxy_uri)
 
 
 @mark_known_bug("the gateway cannot tell this write from one that was sent after the read")

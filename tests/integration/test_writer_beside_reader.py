@@ -14,7 +14,7 @@ from expected_failure import check_promise, mark_known_bug
 from local_cluster import KIB, MIB
 from nbd_io import BLOCK_SIZE, connect_nbd, open_nbd, send_read
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
-from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK
+from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK, write_block
 from test_gateway_handover import select_transport
 
 # A repetition fails if the scheduler delays it beyond the gateway's timeout.
@@ -155,6 +155,11 @@ def test_write_with_a_long_round_trip_passes_a_reader(uris):
                 writer.sendall(encode_request(WRITE, 0, NEW_BLOCK))
                 replies.append(receive_bytes(writer, len(SUCCESS_REPLY)))
             assert is_answered or read.wait_for_reply()
+    assert set(replies) <= {SUCCESS_REPLY, b""}
+    # Without the reader, the same delay refuses nothing.
+    with connect_raw(writer_uri) as writer:
+        time.sleep(LONG_ROUND_TRIP_SECONDS)
+        write_block(writer, 0, NEW_BLOCK)
     check_promise(SUCCESS_REPLY in replies, "every repetition of the write was refused")
 
 
