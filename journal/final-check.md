@@ -19,7 +19,7 @@ Before that, 24 runs on commits from `88bdc675` to `13619890` recorded 5.4 milli
 | P7: two copies during an absence | held | Final. A server that was added behind a random partition got the second copy in 13 of 13 connected cases. In 17 others the [documented limit](../docs/promises.md#exact-limits) applied. | `3cd160c0`; `88bdc675` |
 | P8: disks serve without metadata servers | held | Final: 4 kills of all of them. | `3cd160c0` |
 | three copies survive two servers, or a rack and one more | held | 12 destructions on 9 servers in 3 racks, also with the leader and during growth; 4 site failures without one server. | `3cd160c0` |
-| their stall: 0.5 s, or 1 s with a rack or the leader | met in 3 of 4 runs | Final: 0.36 s, 0.28 s with a rack, 0.49 s with the leader. One earlier run had 1.64 s during growth, which was not diagnosed. | `3cd160c0`; `07d8c00b` |
+| their stall: 0.5 s, or 1 s with a rack or the leader | met in 3 of 4 runs | Final: 0.36 s, 0.28 s with a rack, 0.49 s with the leader. One earlier run had 1.64 s during growth, which was not diagnosed. In the simulator, 144 such double losses stalled for at most 42 ms; `DoubleLossDuringGrowthTest` keeps eight. | `3cd160c0`; `07d8c00b` |
 | a handover disconnects nobody | held | 12 handovers; at most 0.44 s, and 1.87 s in an earlier run. | `3cd160c0` |
 | a rolling upgrade from `e850675` | held | 10 nodes in random order, with 20 faults between; 4 earlier orders. | `3cd160c0` |
 | a paged index changes no answer | held | Four of the final runs, with `index_memory = "32K"`. | `3cd160c0` |

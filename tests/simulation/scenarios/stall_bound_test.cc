@@ -94,5 +94,31 @@ TEST_F(StallBoundTest, SilentFailureIsProbedBeforeTheFirstHeartbeatsOfItsPeers) 
   EXPECT_LT(MeasureStallMs(0s), 400);
 }
 
+// The parameters are the second lost server, the ms since the first move, and whether both are
+// killed instead of silent.
+class DoubleLossDuringGrowthTest
+    : public LoadedScenario,
+      public testing::WithParamInterface<std::tuple<size_t, int, bool>> {
+ protected:
+  DoubleLossDuringGrowthTest()
+      : LoadedScenario(
+            {.storage_count = 9, .rack_count = 3, .cluster = {.default_copy_count = 3}}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, DoubleLossDuringGrowthTest,
+                         testing::Combine(testing::Values(2, 9), testing::Values(0, 12),
+                                          testing::Bool()));
+
+TEST_P(DoubleLossDuringGrowthTest, StallIsBounded) {
+  const auto [index, delay_ms, is_killed] = GetParam();
+  StartLoad();
+  cluster_.AddStorageNode();
+  ASSERT_OK(cluster_.WaitForMark("metadata.move_slots", 30s));
+  simulation_.RunFor(delay_ms * 1ms);
+  for (StorageNode* node : {&GetStorage(0), &GetStorage(index)})
+    is_killed ? node->Kill() : node->PowerOff();
+  EXPECT_LT(MeasureStallMs(3s), 500);
+}
+
 }  // namespace
 }  // namespace petal
