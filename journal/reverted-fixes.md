@@ -18,8 +18,8 @@ with its present episode; only the 28 seeds that have that episode were run.
 
 - **W45** needs a ring of four servers, and a return before the copies end. Unequal drives or older ring templates give a new disk only three, so a tenth of the seeds start with four equal servers.
 - **W36**, without the invariant too, failed 3 of 60 seeds that ran only the stalled parent: by a wrong read, or by an exception.
-- **[W53](bugs/w53-clone-detach-erases-watermarks.md)** needs two threads and real host memory, which the simulator lacks. No black-box run reboots a host.
-  `test_detach_of_a_clone_on_another_thread_keeps_the_parents_witness` has real processes, and fails without the fix.
+- **[W53](bugs/w53-clone-detach-erases-watermarks.md)** needs two threads and real host memory, which the simulator lacks. A black-box run with `--old-images` catches it:
+  with `RemoveArray` freeing a record that is still in use, the checker reported 807 violations of durability. `test_detach_of_a_clone_on_another_thread_keeps_the_parents_witness` fails too.
 
 ## What did not work
 

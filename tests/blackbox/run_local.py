@@ -25,6 +25,7 @@ from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, Faul
 from map_sampler import MapSampler
 from namespace_cluster import NamespaceCluster, enter_private_network
 from node_control import NodeControl, gateway_settings, local_cluster
+from old_image_step import read_from_old_images
 from partition_faults import PARTITION_FAULT_NAMES, PartitionInjector
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
@@ -73,6 +74,12 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
     if not recorder.is_upgrading and not arguments.single_connection:
         gateway_settings.enable_multi_conn(cluster)
         nodes.wait_until_healthy()
+    if arguments.old_images:
+        for gateway in nodes.gateways:
+            gateway_settings.configure_gateway(cluster, gateway, threads=2)
+            cluster.stop_node(gateway, signal.SIGTERM)
+            cluster.manage("start-node", gateway)
+        nodes.wait_until_healthy()
     if arguments.index_memory:
         # With the default of 32 slots, each replica's index would be too small for a leaf.
         recorder.create_options = ["--slots", "4"]
@@ -96,6 +103,8 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
             if not arguments.vhost_user:
                 stack.enter_context(run_in_background(partial(cycle_clones, recorder)))
             inject_faults(injector, arguments)
+        if arguments.old_images:
+            read_from_old_images(nodes)
         recorder.stop_clients()
         read_back_copies(nodes)
 
@@ -169,6 +178,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
                         help="start with this binary of 0.5.0, and first upgrade node by node")
     parser.add_argument("--single-connection", action="store_true",
                         help="do not set nbd_multi_conn, and give each client one connection")
+    parser.add_argument("--old-images", action="store_true",
+                        help="after the faults, read while every storage server has an old image")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
     parser.add_argument("--vhost-user", action="store_true",
                         help="send each disk's load through a Linux guest and vhost-user-blk")
@@ -177,6 +188,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
         parser.error("--upgrade-from supports neither --partitions nor --vhost-user")
     if arguments.single_connection and (arguments.upgrade_from or arguments.vhost_user):
         parser.error("--single-connection supports neither --upgrade-from nor --vhost-user")
+    if arguments.old_images and (arguments.partitions or arguments.vhost_user):
+        parser.error("--old-images supports neither --partitions nor --vhost-user")
     supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else DEFAULT_FAULT_NAMES
     if arguments.partitions:
         if arguments.vhost_user:

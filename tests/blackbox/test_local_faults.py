@@ -15,7 +15,8 @@ CONNECTION_FAULT_NAMES = ["close_connections", "flood_reads", "hand_over", "kill
 
 
 @pytest.mark.parametrize(
-    "options", [[], ["--copies", "2", "--faults", *FAULT_NAMES], ["--single-connection"],
+    "options", [["--old-images"], ["--copies", "2", "--faults", *FAULT_NAMES],
+                ["--single-connection"],
                 ["--single-connection", "--faults", *CONNECTION_FAULT_NAMES]],
     ids=["mixed", "two-copies", "default-settings", "default-settings-connections"])
 def test_promises_hold_under_random_faults(tmp_path, options):
