@@ -226,7 +226,10 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   pb::Response response;
   pb::RecoveryResponse& result = *response.mutable_recovery();
   Status status;
-  if (request.has_put_backup_chunk()) {
+  if (request.has_put_backup_chunk() && records.store.GetBlocks().IsAtPendingLimit()) {
+    // The store would delete the former backup, and then refuse the chunk.
+    status = absl::UnavailableError("too many bytes are waiting to become durable");
+  } else if (request.has_put_backup_chunk()) {
     status = PutBackupChunk(records.store.GetBlocks().GetUsage(),
                             records.store.IsPastRepairLimit(RepairUrgency::kBackground),
                             records.backup_table, request.put_backup_chunk());
@@ -245,12 +248,12 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
     }
     for (const pb::SegmentId& id : request.drop_replicas().ids())
       records.store.DeleteReplica(Decode(id));
-  } else {
+  } else if (WriteChanges(records)) {
     // An update that concerned none of its disks is otherwise recorded lazily.
     records.store.GetProperties().Save();
-    if (!WriteChanges(records)) {
-      status = absl::ResourceExhaustedError("the device has not stored its last map update");
-    }
+  } else {
+    // The leader repeats the request at once, so a refusal must add no pending bytes.
+    status = absl::ResourceExhaustedError("the device has not stored its last map update");
   }
   *result.mutable_hints() = records.store.GetProperties().GetRecoveryHints();
   if (status.ok()) status = co_await records.store.WaitDurable();
