@@ -21,6 +21,8 @@ MINIMUM_STALL_SECONDS = 0.1
 REORDERING_SECONDS = 0.25
 # The share of the stall limit that the bypass or the return of one storage server may take.
 FAILOVER_SHARE = 0.25
+# At any stall limit, no write may have one copy once a second server has been reachable this long.
+MAX_REJOIN_SECONDS = 5.0
 # These stop one storage server of a healthy cluster, unless their event has another node.
 SINGLE_FAULT_NAMES = ("kill_server", "pause_server", "terminate_node", "flap_server")
 
@@ -235,7 +237,7 @@ def check_attach_times(record: Record, stall_limit_seconds: float) -> Iterator[V
 def check_second_copies(record: Record, stall_limit_seconds: float) -> Iterator[Violation]:
     """P7: no write or trim has a write set of one server, unless no other one is reachable."""
     topology = Topology(record)
-    rejoin_seconds = FAILOVER_SHARE * stall_limit_seconds
+    rejoin_seconds = min(MAX_REJOIN_SECONDS, FAILOVER_SHARE * stall_limit_seconds)
     for disk_map in record.list_events("map"):
         segments = {index for index, replicas in enumerate(disk_map.segments)
                     if len(get_write_set(replicas)) == 1}
@@ -379,7 +381,7 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
 
 
 def may_abort_snapshot(record: Record, snapshot: Event) -> bool:
-    """Only the failure or the change of the owner of a disk of its group aborts a snapshot."""
+    """Only a fence of its disk, or the failure of an owner in its group, aborts a snapshot."""
     disks = {member.disk for member in record.list_events("snapshot")
              if member.name == snapshot.name}
     # A disk without a load client, as during a move or a scan, may be attached to any gateway.
@@ -387,7 +389,8 @@ def may_abort_snapshot(record: Record, snapshot: Event) -> bool:
         list_attached_loads(record, disk, snapshot.start, snapshot.end) or record.clients.values())}
     gateways |= {attach.nodes[0] for attach in record.list_events("attach")
                  if attach.disk in disks and attach.overlaps(snapshot.start, snapshot.end)}
-    return any(event.disk in disks if event.kind == "fence" else gateways.intersection(event.nodes)
+    return any(event.disk == snapshot.disk if event.kind == "fence"
+               else gateways.intersection(event.nodes)
                for event in record.list_events("outage", "crash", "fence")
                if event.overlaps(snapshot.start, snapshot.end))
 

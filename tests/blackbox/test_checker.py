@@ -455,6 +455,12 @@ def test_fence_excuses_only_an_aborted_snapshot_of_its_disk(disk, expected):
     assert find_failed_checks([], [FENCE, snapshot]) == expected
 
 
+def test_fence_excuses_no_other_snapshot_of_a_group():
+    snapshots = [Event("snapshot", 10, 15, disk, "first", error="aborted")
+                 for disk in ("disk", "other")]
+    assert find_failed_checks([], [FENCE, *snapshots]) == {"unexpected error"}
+
+
 @pytest.mark.parametrize("gateway, expected", [
     ("gateway-0", set()), ("gateway-1", {"unexpected error"})])
 def test_only_the_failure_of_its_owner_excuses_an_aborted_snapshot(gateway, expected):

@@ -41,16 +41,19 @@ def get_event_epoch(cluster: LocalCluster) -> int:
 
 def list_bypassed_servers(cluster: LocalCluster, start_epoch: int) -> set[str]:
     """Returns the servers that events show as bypassed or down at any time after `start_epoch`."""
-    servers = set()
+    servers, recurring_servers = set(), set()
     for event in cluster.run_json("events"):
         match = re.search(r"(storage-\d+) (?:is|are) (bypassed|down|used again|up)", event["text"])
         if match is None:
             continue
-        if match[2] in ("bypassed", "down") or event["epoch"] > start_epoch:
+        if re.search("^replicas on|bypassed for the disks of", event["text"]):
+            # These are logged at most once a minute, and their end is not logged.
+            recurring_servers.add(match[1])
+        elif match[2] in ("bypassed", "down") or event["epoch"] > start_epoch:
             servers.add(match[1])
         else:
             servers.discard(match[1])
-    return servers
+    return servers | recurring_servers
 
 
 def check_unless_bypassed(cluster: LocalCluster, start_epoch: int,
