@@ -35,11 +35,12 @@ Parity blocks in the data area were rejected for that reason: their delayed writ
 - In any log, a batch that finishes a group in the spare block leaves the parity of the next group to the next commit. If a power loss tears that commit's batch, and a block of the new group, written a moment earlier,
   is damaged too, `Open` fails. One of 5,000 runs of the damage workload met this. Writing that parity earlier would only move the gap to the next batch; closing it takes a second spare block for each group, which is not built.
 - The records need format version 4, because 0.6.0 rejects an unknown record. A log that overflows is protected once a checkpoint that began at that version has ended.
+  The tester of the fix found that a quiet device never got there, so the upgrade now starts it in the background. A restart before its end leaves the rest to mutations.
 - A store that is full to its last block has no space for a table or for spare blocks. It gets them at its next start with space.
 
 **Cost.** The capacity of a device falls by 1 to 16 blocks. One more block is written for every other finished group. Earlier releases ignore the spare blocks and the links in a commit block.
 At format version 4, a store writes 1.6% more log, and 12 to 133 KiB for each checkpoint. One that overflows reserves 15 to 340 more blocks, and reads two headers instead of one for 11 overflow blocks.
 
 **Tests.** `MetadataRepairTest.OpenReconstructsALogBlockBesideTornParity`, `MetadataRepairTest.ScrubRewritesDamagedParity`, `ParityTableTest.FullStoreGetsATableFromItsOverwriteReserve`,
-`MetadataSpaceTest.DamagedStartOfAnOverflowingLogIsReconstructed`, `LogOverflowTest` and `CrashTest.DamageToAnyLogBlockLosesNothing`, each of which fails without its fix, and the expected failures
-`LogOverflowTest.KnownBugTwelveAdjacentOverflowBlocksFailOpen` and `MetadataRepairTest.KnownBugFirstBlockOfAGroupHasNoParityBeforeATornBatch`.
+`DamagedOverflowTest`, `LogOverflowTest` and `CrashTest.DamageToAnyLogBlockLosesNothing`, each of which fails without its fix, and the expected failures
+`DamagedOverflowTest.KnownBugDamagedStartOfAnOverflowingLogFailsOpen`, `LogOverflowTest.KnownBugTwelveAdjacentOverflowBlocksFailOpen` and `MetadataRepairTest.KnownBugFirstBlockOfAGroupHasNoParityBeforeATornBatch`.

@@ -124,9 +124,12 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   }
   void EnableReplacedBlocks() override { keeps_replaced_blocks_ = true; }
   void EnableCommitPairs() override {
-    if (log_.GetFormatVersion() < kFormatVersionV07)
-      log_.RequireBatch(log_.GetOpenBatchNumber() + kCommitSlotCount);
+    if (log_.GetFormatVersion() >= kFormatVersionV07) return;
+    log_.RequireBatch(log_.GetOpenBatchNumber() + kCommitSlotCount);
     log_.UpgradeFormat(kFormatVersionV07);
+    if (space_.GetLogReservation().GetBlockCount() == 0) return;
+    unprotected_log_end_ = log_.GetEnd().position;
+    UpdateLogReservation();
   }
   void StartGrowth() override { grower_.Start(); }
   uint64_t GetDefragmentedBytes() const override {
@@ -535,12 +538,16 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   }
 
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
-  // Nor may a damaged log wait for them.
+  // Nor may a log wait for them that is damaged, or that overflows without parity records.
   void UpdateLogReservation() {
     space_.GetLogReservation().Update();
     if (!has_background_work_) return;
     const bool is_reclaimable = space_.GetLogReservation().IsReclaimable();
-    if (!(is_reclaimable || metadata_scrubber_.NeedsCheckpoint()) || !log_.GetHealth().ok()) return;
+    const bool is_unprotected =
+        log_.GetCheckpointState().replay_start.position < unprotected_log_end_;
+    if (!(is_reclaimable || is_unprotected || metadata_scrubber_.NeedsCheckpoint()) ||
+        !log_.GetHealth().ok())
+      return;
     reclaim_timer_.StartIfIdle(kReclaimInterval, [this, is_reclaimable] {
       if (is_reclaimable) MarkCovered("blockstore.log_reservation_reclaimed");
       if (log_.GetOpenBytes() < options_.max_batch_bytes && !IsAtPendingLimit() &&
@@ -563,6 +570,8 @@ class LoggedBlockStore final : public BlockStore, private LeafWriter::Backend {
   HostCounter* host_counter_ = nullptr;
   bool has_background_work_ = false;
   bool keeps_replaced_blocks_ = false;
+  // The log before this position may overflow, and has no parity records.
+  uint64_t unprotected_log_end_ = 0;
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;

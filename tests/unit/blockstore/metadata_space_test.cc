@@ -1,5 +1,7 @@
 // The space that the index and the change logs take, and their compaction.
 
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "blockstore/device_format.h"
@@ -64,21 +66,60 @@ TEST_F(MetadataSpaceTest, DeviceFullOfSparseDataAcceptsOverwritesAndTrims) {
   EXPECT_EQ(GetUsage().used_bytes, 0);
 }
 
-TEST_F(MetadataSpaceTest, DamagedStartOfAnOverflowingLogIsReconstructed) {
-  constexpr uint64_t kStride = 512;
-  GetStore().EnableCommitPairs();
-  FillDevice(kStride);
-  for (int round = 0; round < 50; ++round) {
+class DamagedOverflowTest : public MetadataSpaceTest {
+ protected:
+  static constexpr uint64_t kStride = 512;
+
+  void OverwriteBlocks(uint64_t value) {
     for (uint64_t i = 0; i < 100; ++i) {
-      ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(round + 1)), absl::OkStatus());
+      ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(value)), absl::OkStatus());
       TrimChanges();
     }
     ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+
+  Status RestartWithDamagedLogStart() {
     host.GetDrive().FlipBit(ListLogLocations(host).front() * kBlockSize);
-    ASSERT_EQ(host.Restart(), absl::OkStatus());
-    ASSERT_EQ(ReadValue(99 * kStride), round + 1);
+    return host.Restart();
+  }
+};
+
+TEST_F(DamagedOverflowTest, DamagedStartOfAnOverflowingLogIsReconstructed) {
+  GetStore().EnableCommitPairs();
+  FillDevice(kStride);
+  for (uint64_t value = 1; value <= 50; ++value) {
+    ASSERT_NO_FATAL_FAILURE(OverwriteBlocks(value));
+    ASSERT_EQ(RestartWithDamagedLogStart(), absl::OkStatus());
+    ASSERT_EQ(ReadValue(99 * kStride), value);
   }
   EXPECT_GT(GetCoverageCounts()["blockstore.parity_record_used"], 0);
+}
+
+TEST_F(DamagedOverflowTest, IdleStoreReplacesItsLogAfterTheUpgrade) {
+  FillDevice(kStride);
+  for (uint64_t value = 1; value <= 50; ++value) {
+    ASSERT_NO_FATAL_FAILURE(OverwriteBlocks(value));
+    const DriveImage image = host.GetDrive().CopyImage();
+    GetStore().EnableCommitPairs();
+    host.GetSimulation().RunFor(1s);
+    ASSERT_EQ(RestartWithDamagedLogStart(), absl::OkStatus());
+    ASSERT_EQ(ReadValue(99 * kStride), value);
+    host.Close();
+    host.GetDrive().RestoreImage(image);
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+  }
+}
+
+// Before format version 4.
+TEST_F(DamagedOverflowTest, KnownBugDamagedStartOfAnOverflowingLogFailsOpen) {
+  FillDevice(kStride);
+  Status status;
+  for (int round = 0; round < 50 && status.ok(); ++round) {
+    ASSERT_NO_FATAL_FAILURE(OverwriteBlocks(1));
+    status = RestartWithDamagedLogStart();
+  }
+  ASSERT_TRUE(status.ok() || absl::IsDataLoss(status)) << status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "the log is damaged");
 }
 
 TEST_F(MetadataSpaceTest, FullDeviceAcceptsOverwritesOfADeletedSnapshotsBlocks) {
