@@ -9,12 +9,12 @@ with `--force`, and it reads old data.
 
 **Fix.** An independent tester (a model) accepted the argument below only in part. It holds only for a power loss of the whole site, and the leader can recognize the other cases:
 its host remembers the first epoch since its boot. If that precedes the previous start of [either replica](witness-18-one-entry-ends-the-wait-for-the-owner.md), the site has not lost power. Two unproven replicas then wait
-for their last owner to [answer](witness-15-silent-owner-is-not-awaited.md) or register again, or for `server trust`. A library client is not awaited, and neither is an owner whose watermark a failed seal has recorded.
+for their last owner to [answer](witness-15-silent-owner-is-not-awaited.md) or register again, or for `server trust`. A library client is not awaited.
 
 At first, any reboot of the leader's machine disabled that wait until the storage servers restarted, which can take months. But a store that still runs also shows that the site has had power since its start.
 So the leader lowers its host's epoch to the incarnation of each store that sends it a heartbeat. After a power loss or a recovery, every store has an incarnation above those in the configs.
 
-**What failed.** Without that last exception, `RevealedRollbackOutlivesTheOwnerAndTheLeader` waited for an owner that had already testified.
+**What failed.** An owner whose watermark a failed seal had recorded was not awaited at first, which [served old data](witness-22-earlier-watermark-counts-as-testimony.md).
 
 **Cost.** If both servers of a segment lose power together with its gateway, while the leader's machine stays up, the disk waits for that gateway or for `server trust`, even after `disk attach --force`.
 So do its snapshots and clones. `status` names both remedies.

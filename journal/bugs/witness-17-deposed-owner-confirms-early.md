@@ -23,6 +23,6 @@ Sealing the former owner: it gives no watermark once it has regained the disk.
 
 **Cost.** One round trip for each attempt at a takeover of two rebooted replicas, unless the owner's final watermark is committed.
 
-**Tests.** `DeposedOwnerTest.RevealsTwoImages` has 40 delays of the resumption, of which 7 failed without the fix. The tester's script on real processes showed old data in 2 of 6 runs without it, and in none of 9 with it.
+**Tests.** `DeposedOwnerTest.RevealsTwoImages` has 40 delays of the resumption, of which 7 failed without the fix. The same steps on real processes gave old data in 2 of 6 runs without it, and in none of 9 with it.
 `OwnerRevealsTwoImagesAfterItsSuccessorHasRestarted` has the second trigger.
 The three tests with `ConfirmsRebootedReplicas` in their names are controls.

@@ -113,15 +113,6 @@ bool MayLackGeneration(const SegmentFacts& facts) {
   });
 }
 
-// A recorded watermark that no replica has been shown is that of a sealed or deposed owner.
-bool HasOwnerTestified(const SegmentFacts& facts, const SealEvidence& evidence) {
-  if (evidence.former_owner_watermark) return true;
-  return facts.segment.watermark != 0 &&
-         std::ranges::all_of(evidence.reports, [&](const ReplicaReport& report) {
-           return report.highest_watermark < facts.segment.GetWatermark();
-         });
-}
-
 // `witnesses` has those that `evidence` omits.
 std::optional<Requirement> FindRequirementAbove(const SegmentFacts& facts,
                                                 const SealEvidence& evidence, Version watermark,
@@ -135,7 +126,8 @@ std::optional<Requirement> FindRequirementAbove(const SegmentFacts& facts,
     witnesses.emplace_back(MakeWitness(facts, report, report.progress.last < watermark))
         .bound.is_continuous = report.incarnation == entry.incarnation;
   }
-  const bool allows_pairs = !facts.awaits_owner_witness || HasOwnerTestified(facts, evidence);
+  // A recorded watermark does not replace the owner's answer: it may have continued after it.
+  const bool allows_pairs = !facts.awaits_owner_witness || evidence.former_owner_watermark;
   std::optional<Requirement> requirement = CombineWitnesses(witnesses, allows_pairs);
   if (requirement) return requirement;
   if (facts.segment.is_watermark_final && !MayLackGeneration(facts))

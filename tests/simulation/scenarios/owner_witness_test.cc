@@ -66,6 +66,8 @@ TEST_F(OwnerWitnessTest, RevealedRollbackOutlivesTheOwnerAndTheLeader) {
   leader.Kill();
   leader.Start();
   cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true").IgnoreError();
+  // Two rebooted replicas await its registration. Its machine has rebooted, so it has no watermark.
+  GetGateway(0).Start();
   ExpectReadsToWaitForTheIntactServer(1);
 }
 

@@ -46,6 +46,19 @@ TEST_F(WitnessRulesTest, OneDetectedImageLeavesAWitnessAndTwoLeaveNone) {
   EXPECT_FALSE(WouldTrustSuffice(GetFacts(), evidence_));
 }
 
+// A failed seal has recorded the watermark, and the owner may have continued afterwards.
+TEST_F(WitnessRulesTest, RecordedWatermarkDoesNotEndTheWaitForTheOwner) {
+  facts_.awaits_owner_witness = true;
+  facts_.segment.watermark = 5;
+  AddRebootedReplica(1, 5).highest_watermark = {1, 4};
+  AddRebootedReplica(2, 2).highest_watermark = {1, 1};
+  EXPECT_EQ(FindRequiredSequence(), std::nullopt);
+  evidence_.former_owner_watermark = Version{1, 5};
+  EXPECT_EQ(FindRequiredSequence(), 5);
+  evidence_.former_owner_watermark = Version{1, 6};
+  EXPECT_EQ(FindRequiredSequence(), std::nullopt);
+}
+
 TEST_F(WitnessRulesTest, DamagedWriteIsKeptIfItIsAcknowledgedOrIntactElsewhere) {
   AddRebootedReplica(1, 5).damaged_version = {1, 5};
   EXPECT_TRUE(HasDamagedTail(GetFacts(), evidence_));
