@@ -89,29 +89,6 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config, RuleActions& act
                          config);
 }
 
-// Returns a former spare that can rejoin, if the segment has one current replica and each of its
-// other members is out of space; otherwise null. A rejoin ends the run that a merge could use.
-const ReplicaEntry* FindFormerSpareForCopy(const SegmentFacts& facts, const SegmentConfig& config) {
-  const auto can_progress = [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && !entry.IsCurrent() &&
-           !facts.GetStore(entry.store).is_out_of_space;
-  };
-  if (HasTwoCurrentCopies(facts, config) || !HasTwoCopiesOfNewWrites(facts, config) ||
-      std::ranges::any_of(config.replicas, can_progress)) {
-    return nullptr;
-  }
-  const auto* former = std::ranges::find_if(config.replicas, [&](const ReplicaEntry& entry) {
-    const StoreFacts& store = facts.GetStore(entry.store);
-    const auto is_current_on_server = [&](const ReplicaEntry& other) {
-      return other.IsCurrent() && facts.GetStore(other.store).server == store.server;
-    };
-    return entry.state == ReplicaState::kOffline && entry.incarnation == 0 &&
-           !facts.IsHome(entry.store) && store.MayJoin() && !store.is_delayed &&
-           !store.has_conflict && std::ranges::none_of(config.replicas, is_current_on_server);
-  });
-  return former == config.replicas.end() ? nullptr : former;
-}
-
 // Only two current replicas free a spare, so the copies to two devices could each wait for the
 // space of a spare that the other is to replace. The spare then copies into its own reservation.
 void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
@@ -126,17 +103,13 @@ void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
     return !entry.IsInWriteSet() && !config.IsExtraReplica(entry.store) &&
            facts.GetStore(entry.store).is_leaving;
   };
-  if (config.lacks_spare_space || std::ranges::none_of(config.replicas, is_expelled) ||
+  if (spare == config.replicas.end() || config.lacks_spare_space ||
+      std::ranges::none_of(config.replicas, is_expelled) ||
       std::ranges::none_of(facts.homes, is_blocked)) {
     return;
   }
-  if (spare != config.replicas.end()) {
-    MarkCovered("metadata.copy_to_spare");
-    spare->state = ReplicaState::kSyncing;
-  } else if (const ReplicaEntry* former = FindFormerSpareForCopy(facts, config)) {
-    MarkCovered("metadata.copy_to_former_spare");
-    JoinWriteSet(facts, former->store, ReplicaState::kSyncing, config);
-  }
+  MarkCovered("metadata.copy_to_spare");
+  spare->state = ReplicaState::kSyncing;
 }
 
 // Returns whether a spare has just left during a sync. The syncing replica forgets its run if it is
