@@ -8,6 +8,7 @@
 
 **Fix.** Such a gateway testifies as it did before, by confirming the update that has deposed it.
 
-**Cost.** witness-17 remains for a gateway of 0.5.0, until it is upgraded.
+**Cost.** witness-17 remains for a gateway of 0.5.0, until it is upgraded. An independent tester (a model) showed that with real processes, and `KnownBugOwnerOfAnOlderReleaseConfirmsTwoImages` is its expected failure.
+The alternative is the wait above, which needs only two killed processes, while `server trust` is unavailable below feature level 3. The old data needs two images and a lost report, and 0.5.0 and 0.6.0 serve it too.
 
 **Test.** `test_deposed_gateway_of_0_5_0_confirms_restarted_replicas`.

@@ -310,6 +310,33 @@ TEST_P(RegistrationDuringSealTest, TwoImagesWaitForTheOwner) {
   EXPECT_TRUE(ReadFirstBlock(1).empty());
 }
 
+// The leader treats each gateway as one of 0.5.0.
+class OldOwnerTest : public WitnessLimitTest {
+ protected:
+  OldOwnerTest()
+      : WitnessLimitTest({.storage_count = 2, .cluster = {.max_feature_level = kFeatureLevelV05}}) {
+  }
+};
+
+TEST_F(OldOwnerTest, KnownBugOwnerOfAnOlderReleaseConfirmsTwoImages) {
+  ASSERT_OK(CreateSnapshot("first"));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  const std::vector<uint8_t> old_block = ReadFirstBlock(0);
+  ASSERT_FALSE(old_block.empty());
+  RestoreImagesBesideASilentOwner();
+  network_.Partition({"gateway-0"}, {"storage-0", "storage-1"});
+  ForceTakeover().IgnoreError();
+  GetGateway(1).Kill();
+  GetGateway(1).Start();
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(ReadFirstBlock(1).empty());
+  GetGateway(0).GetProcess().Resume();
+  simulation_.RunFor(5s);
+  const bool has_old_data = ReadFirstBlock(1) == old_block;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_old_data), "has_old_data");
+}
+
 class RetiredSubstituteTest : public WitnessLimitTest {
  protected:
   RetiredSubstituteTest()
