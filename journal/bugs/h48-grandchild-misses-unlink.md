@@ -25,4 +25,5 @@ grandparent for longer would let it read a snapshot that `disk recover` may sinc
 if a delayed view or a metadata recovery kept the link.
 
 **Tests.** `MissedUnlinkTest`, in which `ReplicaThatMissedTheFillsHidesNoData` fails if the gateway trusts the query alone, and `MissedUnlinkRequestTest`.
-What remains is the expected failure `FaultBugTest.KnownBugTrimOfAnOwnerThatMissedItsUnlinkWaitsForALeader`.
+What remains is the expected failure `FaultBugTest.KnownBugTrimOfAnOwnerThatMissedItsUnlinkWaitsForALeader`, and
+`MissedUnlinkInUpgradeTest.KnownBugReadWaitsForALeaderBeforeLevel4` for an unlink before level 4.

@@ -1,5 +1,7 @@
 // A gateway misses the end of a flatten, and then has no metadata servers.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -9,7 +11,9 @@ namespace {
 // reads the first two, and gateway-0 flattens "child".
 class MissedUnlinkTest : public MirrorScenario {
  protected:
-  MissedUnlinkTest() : MirrorScenario({.storage_count = 8}, /*slot_count=*/4) {}
+  explicit MissedUnlinkTest(FeatureLevel feature_level = kMaxFeatureLevel)
+      : MirrorScenario({.storage_count = 8, .cluster = {.max_feature_level = feature_level}},
+                       /*slot_count=*/4) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
@@ -67,6 +71,18 @@ INSTANTIATE_TEST_SUITE_P(
                       DiskRequest{RequestKind::kGetExtents, 0, 4 * kStripeSize},
                       DiskRequest{RequestKind::kWrite, 100, 512},
                       DiskRequest{RequestKind::kWriteZeroes, kBlockSize, 2 * kStripeSize}));
+
+class MissedUnlinkInUpgradeTest : public MissedUnlinkTest {
+ protected:
+  MissedUnlinkInUpgradeTest() : MissedUnlinkTest(kFeatureLevelV06) {}
+};
+
+TEST_F(MissedUnlinkInUpgradeTest, KnownBugReadWaitsForALeaderBeforeLevel4) {
+  network_.Isolate("gateway-1");
+  ASSERT_NO_FATAL_FAILURE(FlattenChildAndKillMetadataServers());
+  const Status status = ReadDisk(1, "grandchild");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
 
 TEST_F(MissedUnlinkTest, ReplicaThatMissedTheFillsHidesNoData) {
   const pb::DiskInfo child = DescribeChild();
