@@ -15,3 +15,5 @@ Within 5 s, it and the leader's process were killed, and both servers rebooted f
 `RevealedRollbackOutlivesTheOwnerAndTheLeader` therefore starts the gateway again, on a rebooted machine.
 
 **Test.** `WitnessRulesTest.RecordedWatermarkDoesNotEndTheWaitForTheOwner`. An attempt to reproduce the whole history in the simulator did not show the bug.
+
+That test's former history, in which the owner stays away, is the expected failure `OwnerWitnessTest.KnownBugIntactServerWaitsForALostOwner`.

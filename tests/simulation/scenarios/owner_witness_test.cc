@@ -1,6 +1,7 @@
 // What an owner knows to be acknowledged reveals a rollback, also after that owner has gone.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/admin_client.h"
 #include "simulation/cluster/metadata_recovery.h"
@@ -42,6 +43,18 @@ class OwnerWitnessTest : public MirrorScenario {
     ASSERT_OK(TrustServer(*right_));
   }
 
+  // The owner's watermark refutes the image. Then the owner is lost, and the leader restarts.
+  void TakeOverAfterARevealedRollback() {
+    right_->Start();
+    simulation_.RunFor(10s);
+    CrashOwner();
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.Kill();
+    leader.Start();
+    cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true")
+        .IgnoreError();
+  }
+
   void ExpectReadsToWaitForTheIntactServer(size_t gateway_index) {
     EXPECT_EQ(ReadDisk(gateway_index).code(), StatusCode::kDeadlineExceeded);
     EXPECT_FALSE(HasReached("metadata.store_rolled_back"));
@@ -59,16 +72,20 @@ TEST_F(OwnerWitnessTest, RevealedRollbackIsNotAcceptedAfterDetachAndAttach) {
 }
 
 TEST_F(OwnerWitnessTest, RevealedRollbackOutlivesTheOwnerAndTheLeader) {
-  right_->Start();
-  simulation_.RunFor(10s);
-  CrashOwner();
-  MetadataNode& leader = *cluster_.FindLeader();
-  leader.Kill();
-  leader.Start();
-  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true").IgnoreError();
+  TakeOverAfterARevealedRollback();
   // Two rebooted replicas await its registration. Its machine has rebooted, so it has no watermark.
   GetGateway(0).Start();
   ExpectReadsToWaitForTheIntactServer(1);
+}
+
+TEST_F(OwnerWitnessTest, KnownBugIntactServerWaitsForALostOwner) {
+  TakeOverAfterARevealedRollback();
+  ASSERT_EQ(ReadDisk(1).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_FALSE(HasReached("metadata.store_rolled_back"));
+  left_->Start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadDisk(1), absl::OkStatus()), "DEADLINE_EXCEEDED");
+  ASSERT_OK(TrustServer(*left_));
+  ASSERT_OK(ReadEachCopy(1));
 }
 
 TEST_F(OwnerWitnessTest, OwnerThatDetachesBeforeTheServerReturnsRevealsTheRollback) {
