@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "protocol/geometry.h"
 #include "simulation/seeded_run/disk_steps.h"
 #include "simulation/seeded_run/episodes.h"
@@ -127,17 +129,29 @@ Status ResumedRequest::ResumeFlatten() {
   PETAL_RETURN_IF_ERROR(DelayOneReplica(kClone));
   // Otherwise the spare's own copy ends before the flatten does.
   SetRepairLatency(run_, 50ms);
-  PETAL_RETURN_IF_ERROR(
-      run_.cluster.CallAdmin("flatten_disk", fmt::format("name: '{}'", kClone)).status());
+  // The crash must not wait for the response, which can arrive after the flatten has ended.
+  std::optional<Status> command_status;
+  const pb::AdminRequest request =
+      MakeAdminRequest("flatten_disk", fmt::format("name: '{}'", kClone));
+  const auto start_flatten = [&]() -> Task<> {
+    const SimulatedCluster::AdminResult response = co_await run_.cluster.SendAdminRequest(request);
+    command_status = response.status();
+  };
+  TaskScope command;
+  command.Spawn(start_flatten());
   PETAL_RETURN_IF_ERROR(CrashAfterNextWrite(*delayed_node_));
   PETAL_RETURN_IF_ERROR(WaitForFlatten(run_, kClone));
   const auto copy_count = std::ranges::count_if(
       ListRunningStores(run_),
       [&](const BlockStore* store) { return store->GetUsedBytes(segment_) >= kStripeSize; });
   SetRepairLatency(run_, run_.config.network.min_latency);
-  if (copy_count >= 2) return absl::OkStatus();
-  return absl::InternalError(
-      fmt::format("P7: {} running stores have the data of the flattened {}", copy_count, kClone));
+  if (copy_count < 2) {
+    return absl::InternalError(
+        fmt::format("P7: {} running stores have the data of the flattened {}", copy_count, kClone));
+  }
+  run_.simulation.RunUntil([&] { return command_status.has_value(); },
+                           SimulatedCluster::kRequestTimeout);
+  return command_status.value_or(absl::DeadlineExceededError("no response to flatten_disk"));
 }
 
 }  // namespace
