@@ -18,6 +18,8 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 525118 | `bba8056d` | a write has one copy | The checker was wrong. The only metadata server died 5 ms after a new server's start, which it counted as registered. [No gateway can know](bugs/isolated-gateway-misses-added-server.md#what-the-gateway-cannot-know) of that server. | checker corrected |
 | 534950 | `13619890` | a disk waits for a witness | The test was wrong. Its operator trusts a server whose only witness is a crashed restore command, but matched a former name of that command's gateway. | test corrected |
 | 536380 | `13619890` | a write of new data takes 6.95 s | It waited for a copy to a device that was 95% full. The copy waited for the 5% that the device had allowed the gateways up to 7.5 s earlier. | known issue, without a test |
+| 11000773 | `fb2200d0` | one running store has a flattened clone | The test was wrong. Stores at their pending limit delayed the response to `flatten_disk` by 1 s, and the episode crashed a server only then, after the flatten had ended with two copies. It now crashes it at the first fill, without waiting for the response. | test corrected |
+| 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | known issue |
 
 The fix for lost leaves changes the schedules, so it is weak evidence that those six seeds now pass. [Its own entry](bugs/lost-index-leaf.md) has replays on the same schedule.
 
