@@ -20,6 +20,7 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 536380 | `13619890` | a write of new data takes 6.95 s | It waited for a copy to a device that was 95% full. The copy waited for the 5% that the device had allowed the gateways up to 7.5 s earlier. | known issue, without a test |
 | 11000773 | `fb2200d0` | one running store has a flattened clone | The test was wrong. Stores at their pending limit delayed the response to `flatten_disk` by 1 s, and the episode crashed a server only then, after the flatten had ended with two copies. It now crashes it at the first fill, without waiting for the response. | test corrected |
 | 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | known issue |
+| 157 | `fb2200d0` | `server remove` never ends | A server of a full cluster is lost, and another restarts. Eight moves and two third copies stay `syncing`, as in the [second wait on full drives](bugs/removal-waits-on-full-drives.md). Every segment has two current copies. | known issue |
 
 The fix for lost leaves changes the schedules, so it is weak evidence that those six seeds now pass. [Its own entry](bugs/lost-index-leaf.md) has replays on the same schedule.
 
