@@ -1,8 +1,11 @@
 """Upgraded metadata servers serve beside a leader or a gateway of an earlier release."""
 
+import time
+
 import pytest
 
-from local_cluster import LocalCluster, get_release_binary
+from expected_failure import check_promise, mark_known_bug
+from local_cluster import LocalCluster, get_release_binary, wait_until
 from nbd_io import write_pattern
 from test_mixed_releases import find_leader, upgrade_followers
 from test_rolling_upgrade import METADATA, STORAGE, MixedCluster
@@ -41,21 +44,57 @@ def test_leader_of_0_6_0_counts_a_killed_member_as_intact(new_cluster: LocalClus
     write_pattern(cluster.attach_disk("idle"), seed=1)
 
 
-def test_deposed_gateway_of_0_5_0_confirms_restarted_replicas(
-        new_cluster: LocalCluster) -> None:
-    cluster = new_cluster
+def attach_idle_disk_to_gateway_of_0_5_0(cluster: LocalCluster) -> MixedCluster:
     mixed = MixedCluster(cluster, get_release_binary("0.5.0"))
     for node in METADATA + STORAGE + ["gateway-1"]:
         mixed.upgrade_node(node)
         cluster.wait_until_healthy()
     # Its owner writes no segment, so the release of the disk carries no watermark.
     mixed.create_attached_disk("idle", "gateway-0")
-    for node in STORAGE:
-        cluster.stop_node(node)
-    cluster.get_error("disk", "attach", "idle", "--gateway", "gateway-1", "--force",
-                      "--timeout", "3")
+    return mixed
+
+
+def take_over_and_start_servers(mixed: MixedCluster) -> None:
+    mixed.cluster.get_error("disk", "attach", "idle", "--gateway", "gateway-1", "--force",
+                            "--timeout", "3")
     for node in STORAGE:
         mixed.start_node(node)
+
+
+def test_deposed_gateway_of_0_5_0_confirms_restarted_replicas(
+        new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    mixed = attach_idle_disk_to_gateway_of_0_5_0(cluster)
+    # A running leader could bypass all servers but the last, as in the next test.
+    for node in METADATA + STORAGE:
+        cluster.stop_node(node)
+    for node in METADATA:
+        mixed.start_node(node)
+    take_over_and_start_servers(mixed)
     uri = cluster.attach_disk("idle", "--force", gateway="gateway-1")
     cluster.wait_until_healthy()
     write_pattern(uri, seed=1)
+
+
+@mark_known_bug("a deposed gateway of 0.5.0 is no witness for an idle segment's only replica")
+def test_deposed_gateway_of_0_5_0_confirms_a_restarted_survivor(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    mixed = attach_idle_disk_to_gateway_of_0_5_0(cluster)
+
+    def has_sole_replica():
+        return any([replica["server"] for replica in segment["replicas"]
+                    if replica["state"] != "offline"] == STORAGE[-1:]
+                   for segment in cluster.run_json("disk", "show", "idle")["segments"])
+
+    for node in STORAGE[:-1]:
+        cluster.stop_node(node)
+    wait_until(has_sole_replica, "a segment has only the last server")
+    cluster.stop_node(STORAGE[-1])
+    take_over_and_start_servers(mixed)
+    # The disk's health is `ok` until its takeover has failed a few times.
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        problems = cluster.run_json("disk", "show", "idle")["problems"]
+        check_promise("witness_missing" not in problems, "the disk needs no other witness")
+        time.sleep(0.5)
+    write_pattern(cluster.attach_disk("idle", gateway="gateway-1"), seed=1)

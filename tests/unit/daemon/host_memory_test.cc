@@ -1,5 +1,6 @@
 #include "daemon/host_memory.h"
 
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/shm.h>
 #include <unistd.h>
@@ -127,6 +128,13 @@ TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
     const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
     EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
     EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, KnownBugSurplusSegmentOfAnExistingConfigurationIsRemoved) {
+  RunInIpcNamespace([this] {
+    for (int index = 0; index < 520; ++index) OpenMemory(std::to_string(index), "test 1", 1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7), "GetLastByte");
   });
 }
 
