@@ -1,4 +1,4 @@
-# The failing seeds of 0.6.0
+# The failing seeds of 0.6.0 and 0.7.0
 
 Each seed replays with `petal_simulator --seed N -v` at its commit.
 
@@ -21,6 +21,12 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 11000773 | `fb2200d0` | one running store has a flattened clone | The test was wrong. Stores at their pending limit delayed the response to `flatten_disk` by 1 s, and the episode crashed a server only then, after the flatten had ended with two copies. It now crashes it at the first fill, without waiting for the response. | test corrected |
 | 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | known issue |
 | 157 | `fb2200d0` | `server remove` never ends | A server of a full cluster is lost, and another restarts. Eight moves and two third copies stay `syncing`, as in the [second wait on full drives](bugs/removal-waits-on-full-drives.md). Every segment has two current copies. | known issue |
+| 11006807, 11007058, 11011509 | `fb2200d0` | as 11000773 | They pass with its corrected episode. | test corrected |
+| 11000061 | `fb2200d0` | a disk has its snapshot's content | The test is wrong. A rollback crashed after its commit, and its repetition lacked space. The episode then expects the content from before the first one. The seed passes if it expects the snapshot's, but it cannot tell that crash from one before the start. | test not corrected |
+| 11002505 | `fb2200d0` | requests fail after `metadata recover` | The recovery [dropped the attachment](bugs/seed-11002505-delayed-disk-record.md). | known issue |
+| 11007563 | `fb2200d0` | disks stay unavailable after `metadata recover` | Not diagnosed. The recovery gave up two devices, and the episode ran no `disk recover`. | open |
+| 11008773 | `fb2200d0` | `ENOSPC` after the fillers were zeroed | Not diagnosed. | open |
+| 10004202 | `3a6918aa` | a flatten never ends | A takeover's only second server was full, which is the [known wait](bugs/w61-adopted-write-has-one-copy.md). | known issue |
 
 The fix for lost leaves changes the schedules, so it is weak evidence that those six seeds now pass. [Its own entry](bugs/lost-index-leaf.md) has replays on the same schedule.
 
