@@ -82,6 +82,14 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
         time.sleep(0.05)
 
 
+def is_healthy(status: Any) -> bool:
+    return (status["health"] == "ok"
+            and status["up_device_count"] == status["device_count"]
+            and all(gateway["connected"] for gateway in status["gateways"])
+            and all(server["state"] in ("leader", "follower")
+                    for server in status["metadata_servers"]))
+
+
 def is_process_running(pid: int) -> bool:
     try:
         return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
@@ -188,14 +196,26 @@ class LocalCluster:
 
     def wait_until_healthy(self) -> None:
         """Waits for health ok with every device, gateway and metadata server present."""
-        def is_healthy() -> bool:
-            status = self.run_json("status")
-            return (status["health"] == "ok"
-                    and status["up_device_count"] == status["device_count"]
-                    and all(gateway["connected"] for gateway in status["gateways"])
-                    and all(server["state"] in ("leader", "follower")
-                            for server in status["metadata_servers"]))
-        wait_until(is_healthy, "the cluster is healthy")
+        wait_until(lambda: is_healthy(self.run_json("status")), "the cluster is healthy")
+
+    def query_healthy_cluster(self, *arguments: object) -> Any:
+        """Returns the JSON result of a read-only command for a state that `status` calls healthy.
+
+        A server that is scheduled late can be bypassed at any time, also just after
+        `wait_until_healthy`. So the command runs between two healthy results of the same epoch.
+        """
+        result = None
+
+        def try_query() -> bool:
+            nonlocal result
+            before = self.run_json("status")
+            if not is_healthy(before):
+                return False
+            result = self.run_json(*arguments)
+            after = self.run_json("status")
+            return is_healthy(after) and after["epoch"] == before["epoch"]
+        wait_until(try_query, f"the cluster is healthy during {arguments}")
+        return result
 
     def scrub_disk(self, name: str) -> Any:
         """Returns the result of a scrub, which must succeed."""

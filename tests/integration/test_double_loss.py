@@ -13,9 +13,9 @@ PATTERN_SIZE = 8 * MIB
 
 
 def list_replica_servers(cluster: LocalCluster, disk: str) -> list[list[str]]:
-    """Returns the servers of the current replicas of each segment."""
+    """Waits for health ok, and returns the servers of the current replicas of each segment."""
     return [[replica["server"] for replica in segment["replicas"] if replica["state"] == "current"]
-            for segment in cluster.run_json("disk", "show", disk)["segments"]]
+            for segment in cluster.query_healthy_cluster("disk", "show", disk)["segments"]]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "silence"])
@@ -33,7 +33,6 @@ def test_two_homes_of_a_segment_are_destroyed(
         write_pattern(uris[1], 2, DISK_SIZE, PATTERN_SIZE)
         cluster.run("disk", "set", "converted", "--copies", 3)
         load.wait_for_progress()
-        cluster.wait_until_healthy()
 
         destroyed = list_replica_servers(cluster, "converted")[0][:2]
         pids = [cluster.get_pid(node) for node in destroyed]
@@ -50,7 +49,6 @@ def test_two_homes_of_a_segment_are_destroyed(
             cluster.manage("start-node", node)
         cluster.wait_until_healthy()
 
-    cluster.wait_until_healthy()
     for disk in ("new", "converted"):
         assert all(len(set(servers)) == 3 for servers in list_replica_servers(cluster, disk))
     survivors = [node for node in cluster.list_nodes("storage") if node not in destroyed]
