@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/geometry.h"
@@ -133,9 +134,10 @@ Status ResumedRequest::ResumeFlatten() {
   std::optional<Status> command_status;
   const pb::AdminRequest request =
       MakeAdminRequest("flatten_disk", fmt::format("name: '{}'", kClone));
+  const Duration deadline = run_.simulation.GetElapsedTime() + SimulatedCluster::kRequestTimeout;
   const auto start_flatten = [&]() -> Task<> {
     const SimulatedCluster::AdminResult response = co_await run_.cluster.SendAdminRequest(request);
-    command_status = response.status();
+    if (run_.simulation.GetElapsedTime() <= deadline) command_status = response.status();
   };
   TaskScope command;
   command.Spawn(start_flatten());
@@ -150,8 +152,9 @@ Status ResumedRequest::ResumeFlatten() {
         fmt::format("P7: {} running stores have the data of the flattened {}", copy_count, kClone));
   }
   run_.simulation.RunUntil([&] { return command_status.has_value(); },
-                           SimulatedCluster::kRequestTimeout);
-  return command_status.value_or(absl::DeadlineExceededError("no response to flatten_disk"));
+                           std::max(deadline - run_.simulation.GetElapsedTime(), Duration::zero()));
+  return command_status.value_or(absl::DeadlineExceededError(fmt::format(
+      "no response to flatten_disk within {} s", ToSeconds(SimulatedCluster::kRequestTimeout))));
 }
 
 }  // namespace
