@@ -13,7 +13,7 @@ The alternative is the wait above, which needs only two killed processes, while 
 
 **Test.** `test_deposed_gateway_of_0_5_0_confirms_restarted_replicas`.
  Its first version killed the servers one by one beside a running leader, and failed in the CI whenever the leader had time to bypass all but the last.
-It now stops the leader for those kills, and the other history is an expected failure.
+It now pauses the metadata servers for those kills, so the same leader continues, and the other history is an expected failure.
 
 **Still open.** After such a bypass, a segment that its owner has not written has one restarted replica and no watermark. It waits, as it did before witness-17's fix.
 The expected failure is `test_deposed_gateway_of_0_5_0_confirms_a_restarted_survivor`. No fix was tried.

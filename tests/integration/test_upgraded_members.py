@@ -1,11 +1,12 @@
 """Upgraded metadata servers serve beside a leader or a gateway of an earlier release."""
 
+import signal
 import time
 
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import LocalCluster, get_release_binary, wait_until
+from local_cluster import LocalCluster, get_release_binary, is_process_running, wait_until
 from nbd_io import write_pattern
 from test_mixed_releases import find_leader, upgrade_followers
 from test_rolling_upgrade import METADATA, STORAGE, MixedCluster
@@ -61,19 +62,25 @@ def take_over_and_start_servers(mixed: MixedCluster) -> None:
         mixed.start_node(node)
 
 
+def check_takeover_completes(cluster: LocalCluster) -> None:
+    uri = cluster.attach_disk("idle", "--force", gateway="gateway-1")
+    cluster.wait_until_healthy()
+    write_pattern(uri, seed=1)
+
+
 def test_deposed_gateway_of_0_5_0_confirms_restarted_replicas(
         new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     mixed = attach_idle_disk_to_gateway_of_0_5_0(cluster)
-    # A running leader could bypass all servers but the last, as in the next test.
-    for node in METADATA + STORAGE:
-        cluster.stop_node(node)
-    for node in METADATA:
-        mixed.start_node(node)
+    # A running leader could bypass all servers but the last, as in the next test. That needs an
+    # answer of the last server, which the resumed leader cannot get.
+    storage_pids = [cluster.get_pid(node) for node in STORAGE]
+    cluster.kill_nodes(*METADATA, signal_number=signal.SIGSTOP)
+    cluster.kill_nodes(*STORAGE)
+    wait_until(lambda: not any(map(is_process_running, storage_pids)), "the storage servers exit")
+    cluster.kill_nodes(*METADATA, signal_number=signal.SIGCONT)
     take_over_and_start_servers(mixed)
-    uri = cluster.attach_disk("idle", "--force", gateway="gateway-1")
-    cluster.wait_until_healthy()
-    write_pattern(uri, seed=1)
+    check_takeover_completes(cluster)
 
 
 @mark_known_bug("a deposed gateway of 0.5.0 is no witness for an idle segment's only replica")
@@ -97,4 +104,4 @@ def test_deposed_gateway_of_0_5_0_confirms_a_restarted_survivor(new_cluster: Loc
         problems = cluster.run_json("disk", "show", "idle")["problems"]
         check_promise("witness_missing" not in problems, "the disk needs no other witness")
         time.sleep(0.5)
-    write_pattern(cluster.attach_disk("idle", gateway="gateway-1"), seed=1)
+    check_takeover_completes(cluster)
