@@ -1,19 +1,37 @@
+import ctypes
+import errno
 import os
+import sys
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "bench"))
+from harness.host_memory import LIBC, remove_host_memory  # noqa: E402
+
+CLONE_NEWIPC = 0x08000000
+
+
+@pytest.fixture(autouse=True, scope="module")
+def isolate_host_memory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Moves this worker to a new IPC namespace for each module, if it has CAP_SYS_ADMIN.
+
+    Other workers and earlier runs then use none of its kernel.shmmni segments, and their daemons of
+    release 0.6.0 remove none. The kernel frees the namespace even if the worker is killed.
+    """
+    if LIBC.unshare(CLONE_NEWIPC) != 0:
+        assert ctypes.get_errno() == errno.EPERM, os.strerror(ctypes.get_errno())
+    yield
+    # Includes the clusters that the tests of the module have shared.
+    remove_host_memory(tmp_path_factory.getbasetemp())
+
 
 @pytest.fixture(autouse=True)
-def release_host_memory(tmp_path):
-    """Renames a finished test's node configurations, so that its host memory is removed first.
-
-    A machine keeps the memory of 512 stopped daemons, which would otherwise include those of
-    finished tests instead of the stopped witnesses of running ones.
-    """
+def release_host_memory(tmp_path: Path) -> Iterator[None]:
+    """Removes the segments of a finished test's daemons, which never do that themselves."""
     yield
-    for depth in range(1, 5):
-        for path in list(tmp_path.glob("*/" * depth + "node.toml")):
-            path.rename(path.with_name("finished-node.toml"))
+    remove_host_memory(tmp_path)
 
 
 def pytest_terminal_summary(terminalreporter):

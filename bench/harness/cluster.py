@@ -12,6 +12,7 @@ from typing import Any, Iterator, Sequence
 
 from harness import host
 from harness.errors import BenchmarkError
+from harness.host_memory import remove_host_memory
 
 
 class LocalCluster:
@@ -99,4 +100,5 @@ def run_local_cluster(petal: Path, parent_directory: Path,
             cluster.run_cluster_command("down")
         for data_directory in directory.glob("*/data"):
             shutil.rmtree(data_directory)
+        remove_host_memory(directory)
     shutil.rmtree(directory)

@@ -119,7 +119,11 @@ struct StoreAdmission {
     pending.is_timeout_suspended = true;
     const Status status = co_await registry.CheckUuids(loop, label, GetOpenTimeout(cluster));
     pending.is_timeout_suspended = false;
-    co_return status;
+    PETAL_CO_RETURN_IF_ERROR(status);
+    // The device has no fault, so the error must end the server, as a wrong configuration does.
+    const Status memory_status = host_counters.OpenMemory();
+    co_return memory_status.ok() ? memory_status
+                                 : absl::InvalidArgumentError(memory_status.message());
   }
 
   EventLoop& loop;
@@ -127,6 +131,7 @@ struct StoreAdmission {
   const std::string& server;
   const ClusterOptions& cluster;
   DeviceRegistry& registry;
+  HostCounterTable& host_counters;
   PendingStore& pending;
 };
 
@@ -235,7 +240,7 @@ Task<StatusOr<StorageDevice>> OpenStorageDevice(UringLoop& loop, const DeviceCon
     options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
     options.defers_background_work = true;
     options.admit_store =
-        StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
+        StoreAdmission{loop, device.label, config.name, cluster, registry, host_counters, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));
     // An only device delays no other.
     const Duration max_operation_time =

@@ -15,7 +15,9 @@ class HostCounterTable {
   HostCounterTable(std::string cluster_id, std::filesystem::path config_path)
       : cluster_id_(std::move(cluster_id)), config_path_(std::move(config_path)) {}
 
-  // Adds an entry for a new `store_uuid`. Returns null if the table is full.
+  // Opens the host memory, unless it is open.
+  Status OpenMemory();
+  // Requires OpenMemory. Adds an entry for a new `store_uuid`. Returns null if the table is full.
   HostCounter* GetCounter(const std::string& store_uuid);
 
  private:

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -10,12 +9,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <cstring>
-#include <set>
 #include <string>
-#include <tuple>
 
-#include "base/check.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "runtime/files.h"
@@ -27,14 +24,12 @@ namespace {
 // The padding ends with the hash of its cluster's ID, which is 0 in a segment of release 0.6.0.
 constexpr size_t kSegmentNameSize = 64 * kKiB;
 constexpr std::string_view kSegmentNamePrefix = "petal host memory ";
-// The top byte of every key, so that few segments of other programs are inspected.
+// The top byte of every key, by which `ipcs` tells the segments from most of other programs.
 constexpr key_t kSegmentKeyPrefix = 'p';
 constexpr int kSegmentKeyHashBits = 24;
 constexpr mode_t kSegmentMode = S_IRUSR | S_IWUSR;
 // A segment has the first of this many consecutive keys that was free.
 constexpr uint64_t kSegmentKeyCount = 8;
-// Stopped local clusters must not use up the kernel's default of 4,096 segments.
-constexpr size_t kMaxUnusedSegmentCount = 512;
 
 using SegmentMapping = std::shared_ptr<uint8_t>;
 
@@ -65,34 +60,6 @@ bool IsPrivateSegment(const shmid_ds& attributes) {
          attributes.shm_segsz > kSegmentNameSize;
 }
 
-// A configuration file may be absent only during a restore, or only in this mount namespace.
-void RemoveSurplusSegments() {
-  shm_info usage{};
-  const int last_index = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&usage));
-  // Whether the configuration exists, the time of the last Open, and the identifier.
-  std::set<std::tuple<bool, time_t, int>> unused_segments;
-  for (int index = 0; index <= last_index; ++index) {
-    shmid_ds attributes{};
-    const int id = shmctl(index, SHM_STAT, &attributes);
-    if (id < 0 || attributes.shm_perm.__key >> kSegmentKeyHashBits != kSegmentKeyPrefix ||
-        !IsPrivateSegment(attributes) || attributes.shm_nattch != 0) {
-      continue;
-    }
-    std::string name;
-    if (const SegmentMapping mapping = AttachSegment(id, SHM_RDONLY))
-      name = GetSegmentName(mapping);
-    if (!name.starts_with(kSegmentNamePrefix)) continue;
-    std::error_code error;
-    const bool has_config =
-        std::filesystem::exists(name.substr(name.find('\n') + 1), error) || error;
-    unused_segments.emplace(has_config, attributes.shm_ctime, id);
-  }
-  while (unused_segments.size() > kMaxUnusedSegmentCount) {
-    const auto segment = unused_segments.extract(unused_segments.begin());
-    shmctl(std::get<2>(segment.value()), IPC_RMID, nullptr);
-  }
-}
-
 // Returns null unless segment `id` has `name` and `segment_size`.
 SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segment_size) {
   shmid_ds attributes{};
@@ -102,7 +69,7 @@ SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segmen
   }
   SegmentMapping mapping = AttachSegment(id, 0);
   if (mapping == nullptr || GetSegmentName(mapping) != name) return nullptr;
-  // IPC_SET updates shm_ctime, the only time that an inspection leaves unchanged.
+  // IPC_SET updates shm_ctime. A daemon of release 0.6.0 removes the oldest segments beyond 512.
   shmctl(id, IPC_SET, &attributes);
   return mapping;
 }
@@ -129,9 +96,14 @@ StatusOr<SegmentMapping> CreateSegment(const std::string& name, size_t segment_s
                                        int& id) {
   if (free_key == 0)
     return absl::ResourceExhaustedError("no key of a shared memory segment is free");
-  RemoveSurplusSegments();
   const std::string description = fmt::format("shared memory segment {:#x}", free_key);
   id = shmget(free_key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
+  if (id < 0 && errno == ENOSPC) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "cannot create {} for host memory: the limit kernel.shmmni or kernel.shmall is reached; "
+        "raise it with sysctl, or remove the segments of deleted clusters with ipcrm",
+        description));
+  }
   if (id < 0) return MakeFileError("create", description);
   SegmentMapping mapping = AttachSegment(id, 0);
   if (mapping == nullptr) return MakeFileError("attach", description);
@@ -178,28 +150,20 @@ StatusOr<HostMemory> HostMemory::Attach(std::string_view cluster_id, int id, siz
 
 bool HostMemory::IsShared() const {
   shmid_ds attributes{};
-  return id_ >= 0 && (shmctl(id_, IPC_STAT, &attributes) != 0 || attributes.shm_nattch > 1);
+  return shmctl(id_, IPC_STAT, &attributes) != 0 || attributes.shm_nattch > 1;
 }
 
-HostMemory HostMemory::Open(std::string_view cluster_id, const std::filesystem::path& config_path,
-                            std::string_view layout, size_t size) {
+StatusOr<HostMemory> HostMemory::Open(std::string_view cluster_id,
+                                      const std::filesystem::path& config_path,
+                                      std::string_view layout, size_t size) {
   std::error_code error;
   int id = -1;
-  const StatusOr<SegmentMapping> mapping =
+  PETAL_ASSIGN_OR_RETURN(
+      const SegmentMapping mapping,
       OpenSegment(cluster_id, std::filesystem::weakly_canonical(config_path, error), layout,
-                  kSegmentNameSize + size, id);
-  if (mapping.ok()) {
-    GetClusterHash(*mapping) = HashClusterId(cluster_id);
-    return {id, {*mapping, mapping->get() + kSegmentNameSize}, size};
-  }
-
-  spdlog::warn("{}; a crash of this process will count as a reboot of its machine",
-               GetMessage(mapping.status()));
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PETAL_CHECK(address != MAP_FAILED);
-  return {
-      -1, {static_cast<uint8_t*>(address), [size](uint8_t* data) { munmap(data, size); }}, size};
+                  kSegmentNameSize + size, id));
+  GetClusterHash(mapping) = HashClusterId(cluster_id);
+  return HostMemory(id, {mapping, mapping.get() + kSegmentNameSize}, size);
 }
 
 }  // namespace petal

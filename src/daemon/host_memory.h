@@ -16,16 +16,16 @@ class HostMemory {
  public:
   // Returns `size` bytes for the daemon of `cluster_id` whose node configuration is at
   // `config_path`. They hold what its earlier processes left, if those passed the same arguments,
-  // and otherwise zeros. A killed process may still have them attached. If the kernel refuses a
-  // segment, logs a warning and returns private memory. Removes the unused segments beyond 512:
-  // first those of configuration files that no longer exist, and then the oldest.
-  static HostMemory Open(std::string_view cluster_id, const std::filesystem::path& config_path,
-                         std::string_view layout, size_t size);
+  // and otherwise zeros. A killed process may still have them attached. Fails if the kernel refuses
+  // a segment. Removes no segment, because any stopped daemon may return: its configuration file
+  // may be absent only during a restore, or only in this mount namespace.
+  static StatusOr<HostMemory> Open(std::string_view cluster_id,
+                                   const std::filesystem::path& config_path,
+                                   std::string_view layout, size_t size);
 
   // Shares the memory of a running process of `cluster_id`, whose GetId has returned `id`.
   static StatusOr<HostMemory> Attach(std::string_view cluster_id, int id, size_t size);
 
-  // -1 for private memory.
   int GetId() const { return id_; }
   // Returns whether another process has the memory attached.
   bool IsShared() const;

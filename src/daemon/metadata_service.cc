@@ -75,12 +75,13 @@ class MetadataService final : public Service {
 };
 
 template <typename Witness>
-std::shared_ptr<Witness> OpenWitness(const ClusterOptions& cluster,
-                                     const std::filesystem::path& config_path,
-                                     std::string_view layout) {
-  const auto memory = std::make_shared<HostMemory>(
-      HostMemory::Open(cluster.cluster_id, config_path, layout, sizeof(Witness)));
-  return {memory, reinterpret_cast<Witness*>(memory->GetBytes().data())};
+StatusOr<std::shared_ptr<Witness>> OpenWitness(const ClusterOptions& cluster,
+                                               const std::filesystem::path& config_path,
+                                               std::string_view layout) {
+  PETAL_ASSIGN_OR_RETURN(const HostMemory memory, HostMemory::Open(cluster.cluster_id, config_path,
+                                                                   layout, sizeof(Witness)));
+  return std::shared_ptr<Witness>(std::make_shared<HostMemory>(memory),
+                                  reinterpret_cast<Witness*>(memory.GetBytes().data()));
 }
 
 StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
@@ -91,15 +92,19 @@ StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
   };
   PETAL_ASSIGN_OR_RETURN(auto storage,
                          paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
-  return paxos::AddCommitWitness(
-      std::move(storage), OpenWitness<paxos::CommitWitness>(cluster, config_path, "metadata 1"),
-      OpenWitness<paxos::HistoryWitness>(cluster, config_path, "metadata history 1"));
+  PETAL_ASSIGN_OR_RETURN(auto commit_witness,
+                         OpenWitness<paxos::CommitWitness>(cluster, config_path, "metadata 1"));
+  PETAL_ASSIGN_OR_RETURN(auto history_witness, OpenWitness<paxos::HistoryWitness>(
+                                                   cluster, config_path, "metadata history 1"));
+  return paxos::AddCommitWitness(std::move(storage), std::move(commit_witness),
+                                 std::move(history_witness));
 }
 
-MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config,
-                             const std::filesystem::path& config_path) {
+StatusOr<MetadataOptions> BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config,
+                                       const std::filesystem::path& config_path) {
   MetadataOptions options;
-  options.change_witness = OpenWitness<ChangeWitness>(cluster, config_path, "metadata change 2");
+  PETAL_ASSIGN_OR_RETURN(options.change_witness,
+                         OpenWitness<ChangeWitness>(cluster, config_path, "metadata change 2"));
   options.cluster = cluster;
   options.worker_count = GetMetadataWorkerCount();
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
@@ -113,7 +118,8 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
                                          const MetadataConfig& config,
                                          const std::filesystem::path& config_path) {
   PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, cluster, config, config_path));
-  const MetadataOptions options = BuildOptions(cluster, config, config_path);
+  PETAL_CO_ASSIGN_OR_RETURN(const MetadataOptions options,
+                            BuildOptions(cluster, config, config_path));
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
   if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
@@ -147,8 +153,9 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);
   PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, cluster, config, path));
-  return loop->RunTask(
-      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config, path), options));
+  PETAL_ASSIGN_OR_RETURN(const MetadataOptions metadata_options,
+                         BuildOptions(cluster, config, path));
+  return loop->RunTask(RecoverMetadata(*loop, network, *storage, metadata_options, options));
 }
 
 }  // namespace petal

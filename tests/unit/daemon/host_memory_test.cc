@@ -1,6 +1,6 @@
 #include "daemon/host_memory.h"
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/shm.h>
 #include <unistd.h>
@@ -11,7 +11,6 @@
 #include <functional>
 #include <iostream>
 #include <utility>
-#include <vector>
 
 #include "base/units.h"
 #include "runtime/files.h"
@@ -25,17 +24,17 @@ class HostMemoryTest : public TemporaryDirectoryTest {
   HostMemory OpenMemory(const std::string& config_name, std::string_view layout = "test 1",
                         size_t size = kMiB) {
     EXPECT_EQ(WriteFile(GetDirectory() / config_name, ""), absl::OkStatus());
-    return HostMemory::Open("cluster", GetDirectory() / config_name, layout, size);
+    return HostMemory::Open("cluster", GetDirectory() / config_name, layout, size).value();
   }
 
   HostMemory OpenClusterMemory(const std::string& cluster_id) {
-    return HostMemory::Open(cluster_id, GetDirectory() / "node.toml", "test 1", kMiB);
+    return HostMemory::Open(cluster_id, GetDirectory() / "node.toml", "test 1", kMiB).value();
   }
 
   static uint8_t& GetLastByte(const HostMemory& memory) { return memory.GetBytes()[kMiB - 1]; }
 
-  // Runs `test` in a child process whose only segment is that of "node.toml". Otherwise concurrent
-  // processes could remove the test's segments as surplus, or the test theirs.
+  // Runs `test` in a child process whose only segment is that of "node.toml". The kernel removes
+  // the segments of its IPC namespace when it exits.
   void RunInIpcNamespace(const std::function<void()>& test) {
     const auto run_child = [&] {
       if (unshare(CLONE_NEWUSER | CLONE_NEWIPC) != 0) {
@@ -118,23 +117,26 @@ TEST_F(HostMemoryTest, ContentSurvivesTheRestoreOfItsConfiguration) {
   });
 }
 
-TEST_F(HostMemoryTest, SurplusSegmentsOfDeletedConfigurationsAreRemovedFirst) {
+TEST_F(HostMemoryTest, ContentSurvivesBesideManyStoppedDaemons) {
   RunInIpcNamespace([this] {
-    constexpr int kSegmentCount = 520;
-    std::vector<int> ids(kSegmentCount);
-    for (int index = 0; index < kSegmentCount; ++index)
-      ids[index] =
-          HostMemory::Open("cluster", GetDirectory() / std::to_string(index), "test 1", 1).GetId();
-    const auto remove_segment = [](int id) { return shmctl(id, IPC_RMID, nullptr) == 0; };
-    EXPECT_LT(std::ranges::count_if(ids, remove_segment), kSegmentCount);
+    for (int index = 0; index < 520; ++index) OpenMemory(std::to_string(index), "test 1", 1);
     EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
   });
 }
 
-TEST_F(HostMemoryTest, KnownBugSurplusSegmentOfAnExistingConfigurationIsRemoved) {
+TEST_F(HostMemoryTest, NewSegmentIsRefusedAtTheKernelLimitAndNoneIsRemoved) {
   RunInIpcNamespace([this] {
-    for (int index = 0; index < 520; ++index) OpenMemory(std::to_string(index), "test 1", 1);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7), "GetLastByte");
+    std::filesystem::remove(GetDirectory() / "node.toml");
+    shminfo limits{};
+    ASSERT_GE(shmctl(0, IPC_INFO, reinterpret_cast<shmid_ds*>(&limits)), 0);
+    const auto open_memory = [this](uint64_t index) {
+      return HostMemory::Open("cluster", GetDirectory() / std::to_string(index), "test 1", 1)
+          .status();
+    };
+    for (uint64_t index = 1; index < limits.shmmni; ++index)
+      ASSERT_EQ(open_memory(index), absl::OkStatus());
+    EXPECT_THAT(GetMessage(open_memory(0)), testing::HasSubstr("kernel.shmmni"));
+    EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
   });
 }
 

@@ -1,5 +1,9 @@
 #include "daemon/host_watermarks.h"
 
+#include <sys/shm.h>
+
+#include <set>
+
 #include "support/temporary_directory.h"
 
 namespace petal {
@@ -9,10 +13,23 @@ class HostWatermarksTest : public TemporaryDirectoryTest {
  protected:
   static constexpr uint64_t kInstance = 7;
 
-  HostWatermarks OpenStore() {
-    return HostWatermarks(HostMemory::Open(
-        "cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 256 * sizeof(StoredWatermark)));
+  void TearDown() override {
+    for (const int id : segment_ids_) shmctl(id, IPC_RMID, nullptr);
   }
+
+  HostMemory OpenMemory(const std::filesystem::path& config_path, size_t size) {
+    HostMemory memory =
+        HostMemory::Open("cluster", config_path, HostWatermarks::kMemoryLayout, size).value();
+    segment_ids_.insert(memory.GetId());
+    return memory;
+  }
+
+  HostWatermarks OpenStore() {
+    return HostWatermarks(OpenMemory(WriteConfig(""), 256 * sizeof(StoredWatermark)));
+  }
+
+ private:
+  std::set<int> segment_ids_;
 };
 
 TEST_F(HostWatermarksTest, ArrayOfAnExitedInstanceIsFinal) {
@@ -41,8 +58,7 @@ TEST_F(HostWatermarksTest, OnlyAnIntactFileRestoresTheArraysAfterAReboot) {
     std::string content = ReadFile(path).value();
     if (is_damaged) ++content.back();
     ASSERT_TRUE(WriteFile(path, content).ok());
-    HostWatermarks rebooted(
-        HostMemory::Open("cluster", path, HostWatermarks::kMemoryLayout, 4 * kKiB));
+    HostWatermarks rebooted(OpenMemory(path, 4 * kKiB));
     rebooted.RestoreFinalArrays(path);
     EXPECT_EQ(rebooted.LoadArrays().size(), is_damaged ? 0 : 1);
   }
@@ -72,8 +88,7 @@ TEST_F(HostWatermarksTest, RetainedVersionsOnlyRiseAndSurviveARestart) {
 }
 
 TEST_F(HostWatermarksTest, RetainedArraysAreLimited) {
-  HostWatermarks store(
-      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kMiB));
+  HostWatermarks store(OpenMemory(WriteConfig(""), 4 * kMiB));
   const auto retire_disk = [&](DiskId disk, uint64_t installation_id) {
     store.CreateArray(kInstance, disk, kMaxSlotCount).value()[0].Store({1, 1});
     store.RetireArray(kInstance, disk, installation_id);
@@ -123,8 +138,7 @@ TEST_F(HostWatermarksTest, ArrayIsRemovedAndReusedOnlyAfterItsLastUser) {
 
 // A gateway of release 0.6.0 can store to a record that it has freed.
 TEST_F(HostWatermarksTest, SuccessorDoesNotReuseARecordThatItsPredecessorMayWrite) {
-  const HostMemory memory =
-      HostMemory::Open("cluster", WriteConfig(""), HostWatermarks::kMemoryLayout, 4 * kKiB);
+  const HostMemory memory = OpenMemory(WriteConfig(""), 4 * kKiB);
   HostWatermarks predecessor(memory);
   StoredWatermark* const entry = predecessor.CreateArray(kInstance, /*disk=*/1, 1).value().get();
   predecessor.RemoveArray(kInstance, /*disk=*/1);
