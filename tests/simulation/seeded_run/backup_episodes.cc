@@ -22,10 +22,22 @@ void InjectFaultsDuring(Run& run, const BackupCommand& command) {
   }
 }
 
+// Returns whether the global state has the digest of `snapshot` as that of `disk`, which the commit
+// of a restore records.
+StatusOr<bool> HasCommittedRestore(Run& run, const pb::DiskInfo& disk,
+                                   const std::string& snapshot) {
+  PETAL_ASSIGN_OR_RETURN(const GlobalState state, FetchGlobalState(run));
+  const pb::DiskRecord& record = state.disks.at(disk.id()).record;
+  if (record.digest().empty() || record.digest_generation() != record.generation()) return false;
+  return std::ranges::any_of(disk.snapshots(), [&](const pb::SnapshotInfo& info) {
+    return info.name() == snapshot && info.digest() == record.digest();
+  });
+}
+
 // Runs the restore that `start` starts among faults, and perhaps crashes it. Returns whether the
-// disk has the new content afterwards, instead of the former one.
+// disk has the content of `snapshot` afterwards, instead of the former one.
 StatusOr<bool> RunRestore(Run& run, BackupCommand& command, const std::string& disk,
-                          const std::function<void()>& start) {
+                          const std::string& snapshot, const std::function<void()>& start) {
   if (run.random.DrawChance(0.3)) run.faults.Crash(run.faults.DrawStorageNode());
   start();
   InjectFaultsDuring(run, command);
@@ -34,11 +46,16 @@ StatusOr<bool> RunRestore(Run& run, BackupCommand& command, const std::string& d
   run.faults.Heal();
   Status status = command.WaitForResult();
   bool is_undone = false;
+  bool has_committed = false;
   if (absl::IsCancelled(status)) {
     RecordFault("crash of a restore", disk);
     PETAL_RETURN_IF_ERROR(run.Stabilize());
     run.simulation.RunFor(5s);
     PETAL_ASSIGN_OR_RETURN(const pb::DiskInfo info, FetchDiskInfo(run, disk));
+    // A repetition that lacks space must keep the content that the crashed command has left.
+    if (run.config.has_small_drives && info.undo_snapshot().empty()) {
+      PETAL_ASSIGN_OR_RETURN(has_committed, HasCommittedRestore(run, info, snapshot));
+    }
     is_undone = !info.undo_snapshot().empty() && run.random.DrawChance(0.5);
     is_undone ? command.StartRollback(disk, info.undo_snapshot()) : start();
     status = command.WaitForResult();
@@ -49,7 +66,7 @@ StatusOr<bool> RunRestore(Run& run, BackupCommand& command, const std::string& d
     }
   }
   if (!LacksSpace(run, status)) PETAL_RETURN_IF_ERROR(status);
-  return status.ok() && !is_undone;
+  return has_committed || (status.ok() && !is_undone);
 }
 
 // Exports the changes between two snapshots, rolls back to the first, and may import them again.
@@ -66,13 +83,13 @@ Status RestoreBetween(Run& run, const std::string& disk, const std::string& base
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_ASSIGN_OR_RETURN(const pb::DiskInfo info, FetchDiskInfo(run, disk));
   PETAL_RETURN_IF_ERROR(run.DetachExport(disk, info.attachments()));
-  PETAL_ASSIGN_OR_RETURN(
-      bool is_restored, RunRestore(run, command, disk, [&] { command.StartRollback(disk, base); }));
+  PETAL_ASSIGN_OR_RETURN(bool is_restored, RunRestore(run, command, disk, base,
+                                                      [&] { command.StartRollback(disk, base); }));
   if (!is_restored) return absl::OkStatus();
   run.cluster.GetHistory().RecordRestore(disk, disk + "@" + base);
   if (run.random.DrawChance(0.4)) return absl::OkStatus();
-  PETAL_ASSIGN_OR_RETURN(is_restored,
-                         RunRestore(run, command, disk, [&] { command.StartImport(disk); }));
+  PETAL_ASSIGN_OR_RETURN(
+      is_restored, RunRestore(run, command, disk, snapshot, [&] { command.StartImport(disk); }));
   if (is_restored) run.cluster.GetHistory().RecordRestore(disk, disk + "@" + snapshot);
   return absl::OkStatus();
 }

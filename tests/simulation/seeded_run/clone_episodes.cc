@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
-#include "metadata/recovery/backup.h"
 #include "simulation/seeded_run/disk_steps.h"
 #include "simulation/seeded_run/episodes.h"
 
@@ -23,9 +22,7 @@ Task<> FlattenDisk(SimulatedCluster& cluster, std::string name, std::string gate
 }
 
 StatusOr<bool> HasRecoveredAncestor(Run& run, DiskId clone) {
-  const auto cluster_id = run.cluster.GetConfig().cluster.cluster_id;
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, run.cluster.CallAdmin("get_backup"));
-  PETAL_ASSIGN_OR_RETURN(const GlobalState state, DecodeBackup(response.backup(), cluster_id));
+  PETAL_ASSIGN_OR_RETURN(const GlobalState state, FetchGlobalState(run));
   for (const DiskState* disk = state.FindDisk(clone); disk->record.has_parent();) {
     disk = state.FindDisk(disk->record.parent().disk());
     for (const SegmentRecord& segment : disk->segments) {

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include "metadata/recovery/backup.h"
 #include "protocol/geometry.h"
 
 namespace petal {
@@ -93,6 +94,11 @@ StatusOr<size_t> CountUsableServers(Run& run) {
   return std::ranges::count_if(listing.servers(), [](const pb::ServerInfo& server) {
     return std::ranges::count(server.devices(), "up", &pb::DeviceInfo::state) != 0;
   });
+}
+
+StatusOr<GlobalState> FetchGlobalState(Run& run) {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, run.cluster.CallAdmin("get_backup"));
+  return DecodeBackup(response.backup(), run.cluster.GetConfig().cluster.cluster_id);
 }
 
 bool LacksSpace(const Run& run, const Status& status) {

@@ -2,6 +2,7 @@
 
 // Steps on disks that several episodes share.
 
+#include "metadata/global_state.h"
 #include "simulation/seeded_run/run.h"
 
 namespace petal {
@@ -32,6 +33,8 @@ StatusOr<pb::AdminResponse> ListAttachedDisks(Run& run);
 
 // The servers with a device that is up and not drained.
 StatusOr<size_t> CountUsableServers(Run& run);
+
+StatusOr<GlobalState> FetchGlobalState(Run& run);
 
 bool LacksSpace(const Run& run, const Status& status);
 
