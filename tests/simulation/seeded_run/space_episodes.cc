@@ -135,6 +135,20 @@ Status ReplaceServerOfFullCluster(Run& run, const Filler& filler) {
   return absl::OkStatus();
 }
 
+// Returns the stored bytes of one copy of `disk`. Its `used_bytes` is extrapolated from the last
+// reports, which can omit a replica for 5 s after its sync.
+double MeasureStoredBytes(Run& run, const pb::DiskInfo& disk) {
+  uint64_t stored_bytes = 0;
+  for (const StorageNode* node : run.faults.ListStorageNodes()) {
+    for (const BlockStore* store : node->GetStores()) {
+      for (const SegmentId segment : store->ListReplicas()) {
+        if (segment.disk == disk.id()) stored_bytes += store->GetUsedBytes(segment);
+      }
+    }
+  }
+  return static_cast<double>(stored_bytes) / disk.own_copy_count();
+}
+
 // Snapshots and clones of the other disks can take all of the usable capacity by themselves.
 Status AddServersForOtherDisks(Run& run, std::span<const Filler> fillers) {
   constexpr double kMaxOtherFill = 0.95;
@@ -143,7 +157,7 @@ Status AddServersForOtherDisks(Run& run, std::span<const Filler> fillers) {
     double other_bytes = 0;
     for (const pb::DiskInfo& disk : listing.disks()) {
       if (std::ranges::count(fillers, disk.name(), &Filler::name) == 0)
-        other_bytes += static_cast<double>(disk.used_bytes());
+        other_bytes += MeasureStoredBytes(run, disk);
     }
     PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, run.cluster.CallAdmin("get_status"));
     if (other_bytes <= kMaxOtherFill * static_cast<double>(response.status().usable_bytes()))
