@@ -5,6 +5,10 @@
 **Symptom.** Writes in flight reach two homes, and every process is killed. Those homes stay away, so the takeover abandons the writes, and a substitute joins. The survivor dies during its copy, and both homes return.
 Every request of the segment waits for the survivor, although only the abandoned blocks lack a reachable copy. That showed in 4 of 4 runs, and not without writes in flight. No data is wrong.
 
-**Cause,** by reading. Only two copies have a deferred merge. With three, the merge runs under the seal, and fails as a whole if its source has no record of an abandoned block.
+**Cause.** Only two copies have a deferred merge. With three, the merge runs under the seal, and fails as a whole if its source has no record of an abandoned block.
+Both homes log `the source cannot revert an abandoned write`.
 
-**Tried.** No fix. Four variants of a scenario did not reach that state, because the substitute's copy had ended before the first write. So it has no expected failure.
+**Tried.** No fix.
+
+**Test.** The expected failure `AbandonedWriteOfHomesTest.KnownBugWholeSegmentWaitsForTheSurvivor`. `HomesWithoutOneMergeTheSubstitute` passes without the write in flight.
+Earlier variants missed that state, because the substitute's copy ended during the takeover's wait of 3 s for the lease. This one has segments of 4 MiB, which are copied block by block over links of 100 ms.

@@ -118,6 +118,64 @@ TEST_F(OnlySubstituteTest, KnownBugHomesCannotMergeASubstituteThatRejoined) {
   ASSERT_OK(ReadDisk());
 }
 
+// `left_` and `right_` fail with the owner, and gateway-1 takes the disk over with `third_`.
+class AbandonedWriteOfHomesTest : public SubstituteTest {
+ protected:
+  // The substitute's copy must outlast the takeover, which waits for the former owner's lease.
+  static constexpr uint64_t kResizedBytes = 8 * kDiskSize;
+  // The last block of segment 0, which a full copy reaches last.
+  static constexpr DiskRequest kWriteLastBlock{RequestKind::kWrite,
+                                               kResizedBytes - 3 * kStripeSize - kBlockSize};
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(SubstituteTest::SetUp());
+    ASSERT_OK(cluster_.CallAdmin("resize_disk",
+                                 fmt::format("name: 'disk' size_bytes: {}", kResizedBytes)));
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kResizedBytes}));
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+  }
+
+  // With `has_write_in_flight`, only the two homes receive kWriteLastBlock. They return after
+  // `third_` has failed during the substitute's copy.
+  void FailSurvivorAfterTakeover(bool has_write_in_flight) {
+    if (has_write_in_flight) {
+      ASSERT_OK(WriteToOneReplica(*left_, *third_, kWriteLastBlock));
+      ASSERT_EQ(GetProgress(*right_).last, GetProgress(*left_).last);
+      ASSERT_LT(GetProgress(*third_).last, GetProgress(*left_).last);
+    }
+    left_->Kill();
+    right_->Kill();
+    CrashOwner();
+    for (const StorageNode& node : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(node.GetName(), third_->GetName(), 100ms);
+    ASSERT_OK(ForceTakeover());
+    // The second write carries the watermark of the first, so the homes cannot just replay them.
+    for (int count = 0; count < 2; ++count)
+      ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock));
+    ASSERT_EQ(CountReplicas("current"), 1);
+    ASSERT_EQ(CountReplicas("syncing"), 1);
+    third_->Kill();
+    left_->Start();
+    right_->Start();
+  }
+
+  Status ReadFirstBlock() { return cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock); }
+};
+
+TEST_F(AbandonedWriteOfHomesTest, HomesWithoutOneMergeTheSubstitute) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterTakeover(/*has_write_in_flight=*/false));
+  ASSERT_OK(ReadFirstBlock());
+  EXPECT_TRUE(HasReached("repair.merge"));
+}
+
+TEST_F(AbandonedWriteOfHomesTest, KnownBugWholeSegmentWaitsForTheSurvivor) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAfterTakeover(/*has_write_in_flight=*/true));
+  const Status status = ReadFirstBlock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  third_->Start();
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(SubstituteTest, ServerInMaintenanceIsNoLastCopyAfterItsRestart) {
   ASSERT_OK(SetMaintenance(*left_));
   left_->Kill();
