@@ -13,3 +13,8 @@ limit of 90% for each device. `UnequalServersTest` wrote 52 MiB into a usable ca
 **In the episode.** Two snapshots and two clones of the workload's own disk held 7.4 MiB, which is all that such a cluster admits.
 `ENOSPC` is then the right answer, with or without fillers. The episode now adds servers while the other disks alone, by their
 listed sizes, take over 95% of the usable capacity. Space that a filler fails to free is not in that sum, so it still fails the seed.
+
+Seeds 11008773 and 11016884 showed that the listed sizes do not suffice. They are extrapolated from reports that are up to 5 s old, and omit a replica that has
+since become current. Both seeds listed 94% of the usable capacity and stored 97%, which the stores' own metadata brought to 100%. The episode now reads those sizes from the stores.
+
+[The first half second](larger-server-keeps-its-limit.md) of an outage is still open.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/closed_loop.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -17,7 +19,7 @@ class SlowDeviceScenario : public MirrorScenario {
   }
 
   void TearDown() override {
-    EXPECT_EQ(load_ ? load_->Stop() : Status(), absl::OkStatus());
+    EXPECT_EQ(StopLoad(), absl::OkStatus());
     MirrorScenario::TearDown();
   }
 
@@ -36,6 +38,7 @@ class SlowDeviceScenario : public MirrorScenario {
     return WaitForState(node, "offline");
   }
 
+  Status StopLoad() { return load_ ? load_->Stop() : Status(); }
   Duration GetMaxLatency() const { return load_ ? load_->GetMaxLatency() : Duration(); }
 
  private:
@@ -115,6 +118,44 @@ TEST_F(SlowDeviceTest, PauseOfTheProcessTakesNoDeviceOffline) {
     for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
   }
   EXPECT_FALSE(HasReached("storage.device_offline"));
+}
+
+class BypassBudgetTest : public SlowDeviceTest {
+ protected:
+  // Each bypass takes one of the leader's four tokens, because the servers alternate.
+  void BypassAndRestoreDevices(int bypass_count) {
+    for (int index = 0; index < bypass_count; ++index) {
+      StorageNode& node = index % 2 == 0 ? *left_ : *right_;
+      ASSERT_OK(SlowDownUntilBypassed(node));
+      SetLatency(node, 200us);
+      ASSERT_OK(cluster_.WaitUntilHealthy(15s));
+      simulation_.RunFor(1s);
+    }
+    ASSERT_OK(StopLoad());
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  }
+
+  // The device of `left_` slows down, and both gateways write. Returns the status of the write that
+  // needs a change of owner.
+  Status WriteSharedDisk(Duration timeout) {
+    SetLatency(*left_, 900ms);
+    EXPECT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock, [](const Status&) {}));
+    return cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, timeout);
+  }
+};
+
+TEST_F(BypassBudgetTest, LastTokenBypassesTheSlowDevice) {
+  ASSERT_NO_FATAL_FAILURE(BypassAndRestoreDevices(3));
+  ASSERT_OK(WriteSharedDisk(1s));
+}
+
+TEST_F(BypassBudgetTest, KnownBugSlowDeviceStaysInUseAfterFourBypasses) {
+  ASSERT_NO_FATAL_FAILURE(BypassAndRestoreDevices(4));
+  const Status status = WriteSharedDisk(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  EXPECT_TRUE(HasReached("metadata.bypass_over_budget"));
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_OK(ReadDisk(1));
 }
 
 using ThreeServerSlowDeviceTest = SlowDeviceScenario<3>;

@@ -1,18 +1,23 @@
 // The usable capacity of two servers is that of the smaller one, also while it is away.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
 namespace {
 
-// The parameter is the length of the outage before the first write.
-class UnequalServersTest : public MirrorScenario, public ::testing::WithParamInterface<Duration> {
+class UnequalServersScenario : public MirrorScenario {
  protected:
-  UnequalServersTest()
+  UnequalServersScenario()
       : MirrorScenario({.storage_count = 2,
                         .first_drive_size = 24 * kMiB,
                         .cluster = {.timing = {.expulsion_timeout = 20s}}}) {}
 };
+
+// The parameter is the length of the outage before the first write.
+class UnequalServersTest : public UnequalServersScenario,
+                           public ::testing::WithParamInterface<Duration> {};
 
 TEST_P(UnequalServersTest, DataWrittenDuringAnOutageFitsOnTheSmallerServer) {
   ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
@@ -33,6 +38,36 @@ TEST_P(UnequalServersTest, DataWrittenDuringAnOutageFitsOnTheSmallerServer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OutageLengths, UnequalServersTest, ::testing::Values(0s, 30s));
+
+// The smaller server fails in a full cluster.
+class FullUnequalServersTest : public UnequalServersScenario {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+    Status status;
+    for (uint64_t offset = 0; status.ok(); offset += kStripeSize)
+      status = RunRequest({RequestKind::kWrite, offset, kStripeSize});
+    ASSERT_EQ(status.code(), StatusCode::kResourceExhausted);
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    ASSERT_EQ(WriteNewData(), StatusCode::kResourceExhausted);
+    ASSERT_OK(TakeOffline(GetStorage(0)));
+  }
+
+  // The length exceeds the free space of the smaller server.
+  StatusCode WriteNewData() { return RunRequest({RequestKind::kWrite, kGiB / 2, 4 * kMiB}).code(); }
+};
+
+TEST_F(FullUnequalServersTest, NewDataIsRefusedAfterTheNextHeartbeat) {
+  simulation_.RunFor(1s);
+  EXPECT_EQ(WriteNewData(), StatusCode::kResourceExhausted);
+}
+
+TEST_F(FullUnequalServersTest, KnownBugNewDataIsAdmittedUntilTheNextHeartbeat) {
+  const StatusCode code = WriteNewData();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kResourceExhausted), "Which is: OK");
+}
 
 }  // namespace
 }  // namespace petal
