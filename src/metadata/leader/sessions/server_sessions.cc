@@ -164,9 +164,12 @@ void ServerSessions::HaltWhileEmpty(const std::string& server_name) {
 
 Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& request) {
   const GlobalState& state = context_.state;
+  const auto is_own_store = [&](StoreId id) {
+    return state.FindStore(id) != nullptr && state.GetServerOf(id).name() == request.name();
+  };
   const auto is_requested = [&](StoreId id) {
     const StoreState* store = state.FindStore(id);
-    return store != nullptr && state.GetServerOf(id).name() == request.name() &&
+    return is_own_store(id) &&
            std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& other) {
              return other.uuid() == store->record.uuid() ||
                     (other.label() == store->record.label() &&
@@ -180,6 +183,8 @@ Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& reques
   // AdmitStores decides between two processes that claim the same store.
   if (incumbents.empty() || std::ranges::any_of(incumbents, is_requested))
     co_return absl::OkStatus();
+  // The server keeps its address if its devices have changed, or have moved between its threads.
+  if (!has_session && std::ranges::all_of(incumbents, is_own_store)) co_return absl::OkStatus();
 
   const std::shared_ptr<Channel> channel =
       has_session ? session->channel
