@@ -33,6 +33,10 @@ class CutStage : Stage {
   void BeginGeneration(Layer layer);
   void SetHoldsWrites(bool holds_writes);
   bool IsCutComplete() const { return older_write_count_ == 0; }
+  // Returns whether `request` is a write above a cut that still waits for a write below it.
+  bool FollowsIncompleteCut(const Request& request) const {
+    return !IsCutComplete() && request.IsIssuedWrite() && request.layer == head_layer_;
+  }
 
   bool HoldsWrites() const { return holds_writes_; }
   const std::vector<Request*>& GetHeldWrites() const { return held_writes_; }

@@ -61,6 +61,8 @@ void OrderingStage::OvertakeStalledRequests() {
     const bool may_be_repeated =
         request->IsIssuedWrite() && (request->was_withdrawn || !request->status.ok());
     if (may_be_repeated || !IsStalled(*request)) continue;
+    // A read would reveal it before a write that the snapshot contains is acknowledged.
+    if (stages_.cut.FollowsIncompleteCut(*request)) continue;
     if (request->IsIssuedWrite() && request->RepeatsZeros()) {
       if (request->ownership_period != stages_.replication.GetOwnershipPeriod()) continue;
       stalled_zeroings.push_back(request);
