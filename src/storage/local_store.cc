@@ -291,7 +291,16 @@ Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {
 
 // A failed store commits nothing more, and refuses each write for that reason.
 bool LocalStore::IsAtPendingLimit() const {
-  return GetBlocks().IsAtPendingLimit() && GetBlocks().GetHealth().ok();
+  return (is_retry_pending_ || GetBlocks().IsAtPendingLimit()) && GetBlocks().GetHealth().ok();
+}
+
+void LocalStore::RetryBeforeClientWrites(Callback retry) {
+  if (is_retry_pending_ || !IsAtPendingLimit()) return;
+  is_retry_pending_ = true;
+  WaitForCommit([this, retry = std::move(retry)]() mutable {
+    is_retry_pending_ = false;
+    if (!IsRetired()) retry();
+  });
 }
 
 void LocalStore::WaitForCommit(Callback on_done) {

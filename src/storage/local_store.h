@@ -106,6 +106,9 @@ class LocalStore final : private FairScheduler::Backend {
   Scrubber& GetScrubber() { return *scrubber_; }
 
   Future<Status> WaitDurable();
+  // If the store is at its limit of pending bytes, runs `retry` once those are durable, and queues
+  // the clients' writes until then. Does nothing while an earlier `retry` waits.
+  void RetryBeforeClientWrites(Callback retry);
 
  private:
   void SetUnmirrored(SegmentId segment, bool is_unmirrored);
@@ -138,6 +141,8 @@ class LocalStore final : private FairScheduler::Backend {
   // The segments whose config has no current replica but this store's.
   std::set<SegmentId> unmirrored_;
   bool is_intent_log_allowed_ = false;
+  // See RetryBeforeClientWrites.
+  bool is_retry_pending_ = false;
   // Those for the next heartbeat. ScanReplicas adds all again.
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;

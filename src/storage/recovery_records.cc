@@ -189,6 +189,12 @@ void RecoveryRecords::DropAbsentDisks(StoreRecords& records) {
 }
 
 bool RecoveryRecords::WriteChanges(StoreRecords& records) {
+  if (TryWriteChanges(records)) return true;
+  records.store.RetryBeforeClientWrites([this, &records] { WriteChanges(records); });
+  return false;
+}
+
+bool RecoveryRecords::TryWriteChanges(StoreRecords& records) {
   WriteRemovals(records);
   // Otherwise the repetition of a forgotten request could destroy what these disk records add.
   if (!records.request_table.WriteChanges(requests_)) return false;

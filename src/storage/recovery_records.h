@@ -63,8 +63,10 @@ class RecoveryRecords {
   static void UpdateHistory(StoreRecords& records, const pb::MapUpdate& update);
   static void WriteRemovals(StoreRecords& records);
   static void DropAbsentDisks(StoreRecords& records);
-  // Returns whether every change is written.
+  // Returns whether every change is written. A store at its limit of pending bytes gets the
+  // remaining changes before any further write of a client.
   bool WriteChanges(StoreRecords& records);
+  bool TryWriteChanges(StoreRecords& records);
   Task<> AnswerRequest(StoreRecords& records, pb::RecoveryRequest request, Responder responder);
   void FenceStore(LocalStore& store, Epoch epoch);
   Task<Status> ListInventory(StoreRecords& records, pb::StoreInventory& inventory);

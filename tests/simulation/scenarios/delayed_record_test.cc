@@ -1,7 +1,5 @@
 // A store writes its disk records only after its table of request IDs.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -39,10 +37,30 @@ class SaturatedStoreRecordTest : public DelayedRecordTest {
   SaturatedStoreRecordTest() : DelayedRecordTest(/*max_pending_bytes=*/16 * kKiB) {}
 };
 
-TEST_F(SaturatedStoreRecordTest, KnownBugRecoveryDropsTheAttachmentOfADelayedRecord) {
+TEST_F(SaturatedStoreRecordTest, RecoveryKeepsTheAttachmentOfADelayedRecord) {
   ASSERT_NO_FATAL_FAILURE(RecoverAfterARestart());
-  ASSERT_TRUE(HasReached("recovery.stale_disk_record"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountAttachments(), 1), "CountAttachments");
+  EXPECT_EQ(CountAttachments(), 1);
+}
+
+// The parameter is the latency of the drives in milliseconds.
+class DelayedRecordPowerLossTest : public SaturatedStoreRecordTest,
+                                   public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Latencies, DelayedRecordPowerLossTest, testing::Values(0, 1, 5, 20));
+
+TEST_P(DelayedRecordPowerLossTest, RecordIsDurableWithTheFirstWriteOfTheNewOwner) {
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = GetParam() * 1ms + 50us;
+  }
+  RestartServersAndGateways();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !GetGateway(0).ListDisks().empty(); }, 30s));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}));
+  DestroyMetadata();
+  RestartServersAndGateways();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {}));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  EXPECT_EQ(CountAttachments(), 1);
 }
 
 }  // namespace
