@@ -134,9 +134,13 @@ TEST_F(TwoServersDuringUpgradeTest, KnownBugWriteWaitsForAHungDriveWithoutALeade
   ASSERT_OK(WriteDisk());
 }
 
-using SharedDiskRecoveryBugTest = RecoveryScenario;
+// The parameter is whether the write is sent after the start of the recovery.
+class SharedDiskRecoveryBugTest : public RecoveryScenario,
+                                  public testing::WithParamInterface<bool> {};
 
-TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
+INSTANTIATE_TEST_SUITE_P(SendTimes, SharedDiskRecoveryBugTest, testing::Bool());
+
+TEST_P(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
   ASSERT_OK(WriteDisk());
   StorageNode& replica = *ListReplicas("current").front();
@@ -144,8 +148,16 @@ TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   // Only the other replica stores the write before the recovery fences both.
   replica.Kill();
   const auto result = std::make_shared<Status>(absl::DeadlineExceededError("no answer"));
-  GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
-                              [result](const Status& status) { *result = status; });
+  const auto submit_write = [&] {
+    GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
+                                [result](const Status& status) { *result = status; });
+  };
+  const bool is_sent_during_recovery = GetParam();
+  if (is_sent_during_recovery) {
+    simulation_.Schedule(110ms, submit_write);
+  } else {
+    submit_write();
+  }
   simulation_.RunFor(100ms);
   replica.Start();
   // The recovery needs gateway-0, as a witness of the restarted server.
