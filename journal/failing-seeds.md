@@ -19,7 +19,7 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 534950 | `13619890` | a disk waits for a witness | The test was wrong. Its operator trusts a server whose only witness is a crashed restore command, but matched a former name of that command's gateway. | test corrected |
 | 536380 | `13619890` | a write of new data takes 6.95 s | It waited for a copy to a device that was 95% full. The copy waited for the 5% that the device had allowed the gateways up to 7.5 s earlier. | known issue, without a test |
 | 11000773 | `fb2200d0` | one running store has a flattened clone | The test was wrong. Stores at their pending limit delayed the response to `flatten_disk` by 1 s, and the episode crashed a server only then, after the flatten had ended with two copies. It now crashes it at the first fill, without waiting for the response. | test corrected |
-| 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | known issue |
+| 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | fixed |
 | 157 | `fb2200d0` | `server remove` never ends | A server of a full cluster is lost, and another restarts. Eight moves and two third copies stay `syncing`, as in the [second wait on full drives](bugs/removal-waits-on-full-drives.md). Every segment has two current copies. | known issue |
 | 11006807, 11007058, 11011509 | `fb2200d0` | as 11000773 | They pass with its corrected episode. | test corrected |
 | 11000061 | `fb2200d0` | a disk has its snapshot's content | The test is wrong. A rollback crashed after its commit, and its repetition lacked space. The episode then expects the content from before the first one. The seed passes if it expects the snapshot's, but it cannot tell that crash from one before the start. | test not corrected |

@@ -53,6 +53,7 @@ refused, and a seed of the repair model.
   The checker counts a link as interrupted while it delays a packet by `probe_timeout` or more.
 - In seed 502174, a cut of 38 ms silenced a server until its retransmissions, and a write had one copy. The gateway now waits 220 ms, one retransmission timeout of Linux, which
   adds 70 ms to a failover to the last server. The checker also sees a cut between two samples, if it delays a packet by 210 ms.
+- In seed 11001837, the leader's verdict rested on a [silent tunnel](bugs/silent-tunnel-hides-server.md) while its direct path to the server worked. It now tests that path before the verdict.
 
 **Cost.** Writes wait where they had one copy; [known issues](../docs/known-issues.md) lists those cases. A new gateway process waits up to 2 s before its first write with one copy.
 While at most two servers are up, each gateway thread pings up to 16 addresses ten times a second, and all addresses if it writes to the last server.

@@ -1,14 +1,10 @@
-# A silent tunnel hides a server that the leader could reach (open)
+# A silent tunnel hid a server that the leader could reach
 
 **Found by** simulator seed 11001837 at `fb2200d0`.
 
-**Symptom.** Two storage servers are left. One holds its session with the leader in a [tunnel](../../docs/failure-detection.md#tunnels), although the partition
-that caused it has ended. A second partition then cuts it from the gateways and from the other server, but not from the leader. For about 2 s, the other server
-acknowledges writes with one copy (P7). They are lost if that server is destroyed before the first has caught up.
-
-**Cause.** A session can stay in its tunnel for 40 s after the direct path has returned. When the tunnel falls silent, `LeaderLink::WatchPath` looks only for another tunnel.
-The server tries the direct path once its heartbeat has timed out, after 2 s. Meanwhile the leader declares it down, and the gateway's own silent connection confirms that verdict,
-so the [sole-copy rule](../sole-copy-rule.md) admits the writes. When the server has registered again, writes wait for it.
+**Symptom.** Two storage servers were left. One held its session with the leader in a [tunnel](../../docs/failure-detection.md#tunnels), although the partition
+that caused it had ended. A second partition then cut it from the gateways and from the other server, but not from the leader. For about 2 s, the other server
+acknowledged writes with one copy (P7). A session through a follower's relay had the same bug.
 
 | time in the seed | event |
 |---|---|
@@ -19,7 +15,28 @@ so the [sole-copy rule](../sole-copy-rule.md) admits the writes. When the server
 | 87.19 s | The direct link has worked for 2 s, so the checker requires two copies. |
 | 87.60 s | `storage-1` registers on the direct path. |
 
-**Not attempted.** `WatchPath` could test the direct path together with the tunnels. That would shorten the interval but not remove it, because a server suspects its path only after 0.6 s,
-and the verdict comes after 0.2 s. The leader would also have to withhold `has_just_failed` for a session in a tunnel, as the gateway does for a relay. Both change the timing of failovers.
+**Cause.** A session can keep its tunnel or relay for 40 s after the direct path has returned, and both ends took its silence for that of the other node.
+The leader probed the server only on the session, and the [sole-copy rule](../sole-copy-rule.md) trusted the verdict. `LeaderLink` looked only for another tunnel, and tried the direct path
+once its heartbeat had timed out, after 2 s. For that time, a gateway with such a session also kept an outdated list of the reachable servers.
 
-**Test.** `SilentTunnelTest.KnownBugWriteHasOneCopyWhileTheDirectPathToTheLeaderWorks` is the expected failure. It also requires that later writes wait.
+**Fix.** Silence on an indirect path proves nothing, so each end tests the direct path.
+
+- A hello now declares its tunnel; a relay was already visible. For such a session, `FailureDetector` pings the server on a new direct connection while the peers probe it.
+  An answer keeps the server up, so writes wait for it. If the server's host accepts the connection, the verdict waits up to 2 s for the handshake. A failed session causes a new round on the direct path.
+- A server before 0.7.0 does not declare its tunnel. It gets the same ping if fewer than two other servers are usable, so only the leader needs the fix.
+- `LeaderLink::WatchIndirectSession` asks the leader directly after 0.6 s of silence, and ends the session if the leader answers.
+
+| alternative | result |
+|---|---|
+| Only the node tests the direct path. | Rejected without a trial. It suspects its path after 0.6 s, and the verdict comes after 0.2 s. |
+| The leader also withholds `has_just_failed`. | Rejected without a trial. The gateway's 2 s would have to outlast the server's `heartbeat_interval`, which is configurable. Every dead server behind a tunnel would stall writes for 2 s. |
+| The direct ping gets only `probe_timeout`. | Failed: at a round trip of 100 ms, the connection was not ready in time, and the write had one copy. |
+| Every probe opens a direct connection. | Rejected without a trial. Under overload, each late server would cost the leader a TLS handshake. |
+
+**Cost.** Sessions of 0.7.0 on the direct path are unaffected, and a dead server behind a tunnel is declared down as soon as before. A server that is paused while it keeps a needless tunnel or relay
+is declared down after 2 s instead of 0.2 s, and writes without a spare wait that long. Each probe of a late indirect session costs the leader a connection attempt. The hello has a new field, which older nodes ignore.
+
+A new connection gets only `probe_timeout`, including its handshake, if the server has no session or may be in an undeclared tunnel. The wait would otherwise delay the ordinary failover from a paused server.
+
+**Test.** `silent_path_test.cc` runs each case with a tunnel and with a relay. Without the fix, its ten cases in `SilentPath...` suites that expect a write to wait fail. The others bound the failover from a server that is
+powered off, paused or killed, and end a relay during the probe.

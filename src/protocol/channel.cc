@@ -45,6 +45,7 @@ std::shared_ptr<Channel> Channel::Connect(Node& node, pb::Role peer_role,
   channel->expected_role_ = peer_role;
   channel->uses_relay_ = uses_relay;
   pb::Hello hello = channel->BuildHello();
+  if (hello.feature_level() >= kFeatureLevelV07) hello.set_uses_tunnel(tunnel_proxy != nullptr);
   if (uses_relay) {
     hello.set_relay_target(address);
     hello.set_relay_target_role(peer_role);

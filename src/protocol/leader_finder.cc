@@ -114,6 +114,12 @@ void LeaderFinder::RefreshConnections() {
   }
 }
 
+void LeaderFinder::ResetSilenceTimeout() {
+  const auto entry = connections_.find({GetLeaderAddress(), ""});
+  if (entry != connections_.end())
+    entry->second.silence_timeout = node_.GetTiming().ScaleLeaderTimeout(kMinSilenceTimeout);
+}
+
 ChannelList LeaderFinder::ListChannels() const {
   ChannelList channels;
   for (const auto& [path, connection] : connections_) channels.push_back(connection.channel);

@@ -59,6 +59,10 @@ class LeaderFinder {
   // Replaces the kept connections that have closed, or have been silent since the previous call.
   void RefreshConnections();
 
+  // Makes RefreshConnections replace a silent direct connection to the leader after the shortest
+  // timeout. After a partition, TCP may delay its next retransmission for seconds.
+  void ResetSilenceTimeout();
+
   // Returns whether `channel` goes through a relay or a tunnel although the leader has answered
   // directly since the last call of RefreshConnections.
   bool IsNeedlessRelay(const Channel& channel) const;

@@ -58,6 +58,28 @@ ChannelList LeaderLink::ListAnnouncementChannels() {
   return channels;
 }
 
+bool LeaderLink::IsAnswerOverdue() const {
+  return node_.loop.GetTime() - GetContactTime() >=
+         node_.GetTiming().heartbeat_interval + finder_.AdaptTimeout(kPathTimeout);
+}
+
+Task<> LeaderLink::WatchIndirectSession() {
+  bool has_refreshed = false;
+  while (true) {
+    co_await Sleep(node_.loop, node_.GetTiming().ScaleLeaderTimeout(kPathTimeout));
+    if (!IsAnswerOverdue()) {
+      has_refreshed = false;
+      continue;
+    }
+    if (has_refreshed && finder_.IsNeedlessRelay(*channel_)) break;
+    if (!std::exchange(has_refreshed, true)) finder_.ResetSilenceTimeout();
+    finder_.RefreshConnections();
+  }
+  MarkCovered("leader_link.leave_silent_path");
+  channel_->Close(absl::UnavailableError("the leader answers only on the direct path"));
+  RequestHeartbeat();
+}
+
 Task<> LeaderLink::WatchPath() {
   const Duration timeout = node_.GetTiming().ScaleLeaderTimeout(kPathTimeout);
   const pb::Request ping = MakePing();
@@ -65,10 +87,7 @@ Task<> LeaderLink::WatchPath() {
     co_await Sleep(node_.loop, timeout);
     const Time contact_time = GetContactTime();
     const bool has_lost_tunnel = !channel_ && finder_.UsesTunnel();
-    if (!has_lost_tunnel &&
-        node_.loop.GetTime() - contact_time <
-            node_.GetTiming().heartbeat_interval + finder_.AdaptTimeout(kPathTimeout))
-      continue;
+    if (!has_lost_tunnel && !IsAnswerOverdue()) continue;
     // A registration may wait in the leader's queue, but a ping does not.
     if (channel_ && !is_subscribed_) {
       const CallResult result = co_await channel_->Call(ping, finder_.AdaptTimeout(kPathTimeout));
@@ -245,6 +264,7 @@ Task<Status> LeaderLink::RunSession() {
   const CallResult subscribed = co_await channel_->Call(subscribe, kRegistrationTimeout);
   if (!subscribed.ok()) co_return subscribed.status();
   watcher.CancelAll();
+  if (!finder_.GetRoute().IsDirect()) watcher.Spawn(WatchIndirectSession());
   is_subscribed_ = true;
   was_refused_ = false;
   subscribe_time_ = node_.loop.GetTime();

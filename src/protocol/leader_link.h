@@ -103,6 +103,10 @@ class LeaderLink {
   // When the leader was last heard, on this or an earlier channel.
   Time GetContactTime() const { return channel_ ? channel_->GetLastReceiveTime() : contact_time_; }
   Task<> WatchPath();
+  // Whether the leader has been silent for longer than a heartbeat takes.
+  bool IsAnswerOverdue() const;
+  // Ends a session in a relay or a tunnel if it is silent while the leader answers directly.
+  Task<> WatchIndirectSession();
   // Moves the session into a tunnel, unless the leader is heard on the present path first.
   Task<> SwitchToTunnel();
   // Fails if the leader is heard after `contact_time` on the present path.

@@ -381,34 +381,5 @@ TEST_P(SoleCopyTest, IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition)
 INSTANTIATE_TEST_SUITE_P(Kinds, SoleCopyTest,
                          ::testing::Values(RequestKind::kWrite, RequestKind::kWriteZeroes));
 
-// The test calls CheckSafety itself, because it expects a violation.
-class SilentTunnelTest : public MirrorScenarioWithServers<2> {
- protected:
-  void TearDown() override {}
-};
-
-// See journal/bugs/silent-tunnel-hides-server.md.
-TEST_F(SilentTunnelTest, KnownBugWriteHasOneCopyWhileTheDirectPathToTheLeaderWorks) {
-  cluster_.BlockMetadataLinks(*right_);
-  simulation_.RunFor(3s);
-  ASSERT_TRUE(HasReached("leader_link.tunnel"));
-  network_.Heal();
-  // Exceeds the checker's discovery time of 2 s. The session stays in its tunnel.
-  simulation_.RunFor(3s);
-  ASSERT_EQ(GetState(*right_), "current");
-  ASSERT_OK(cluster_.CheckSafety());
-
-  network_.Partition({right_->GetName()}, {"gateway-0", "gateway-1", left_->GetName()});
-  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock));
-  simulation_.RunFor(5s);
-  const Status safety = cluster_.CheckSafety();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(safety, absl::OkStatus()),
-                          "P1/P7: block 0 was durable on 1 of 2 servers");
-
-  // The server has registered on the direct path by now, so the next write waits for it.
-  EXPECT_EQ(RunRequest({RequestKind::kWrite, kBlockSize}, 5s).code(),
-            StatusCode::kDeadlineExceeded);
-}
-
 }  // namespace
 }  // namespace petal

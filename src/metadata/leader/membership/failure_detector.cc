@@ -16,6 +16,8 @@ constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
 constexpr Duration kQuickReturnTime = 5s;
 constexpr Duration kMaxSilenceTimeout = 2s;
+// Shorter than the round trips at which a handshake exceeds the probe timeout.
+constexpr Duration kHandshakePollInterval = 10ms;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ struct FailureDetector::Round {
   }
 
   Future<Verdict> verdict;
+  RouteKind route_kind = RouteKind::kDirect;
   bool has_direct_probe_failed = false;
   // Unset until the peers are asked.
   std::optional<size_t> pending_peer_count;
@@ -206,8 +209,37 @@ Task<> FailureDetector::WatchForSilence(std::shared_ptr<Round> round, TestTarget
   while (sessions_.GetSessions().empty() && context_.GetTime() < deadline)
     co_await Sleep(context_.node.loop, timing.suspicion_timeout / 4);
   AskPeers(round, target);
+  if (round->route_kind != RouteKind::kDirect)
+    co_await ProbeDirectPath(round, target.address, deadline);
   co_await Sleep(context_.node.loop, std::max(deadline - context_.GetTime(), Duration::zero()));
   round->FailDirectProbe();
+}
+
+FailureDetector::RouteKind FailureDetector::GetRouteKind(const ServerSession& session) const {
+  const pb::Hello& hello = session.channel->GetPeer();
+  if (hello.uses_tunnel() || hello.has_relayed_credential()) return RouteKind::kIndirect;
+  // An earlier release does not declare its tunnel. To limit the leader's handshakes, that matters
+  // only if the verdict could admit writes with one copy.
+  return hello.feature_level() >= kFeatureLevelV07 || monitor_.HasTwoServersWithout(session.stores)
+             ? RouteKind::kDirect
+             : RouteKind::kUnknown;
+}
+
+Task<> FailureDetector::ProbeDirectPath(std::shared_ptr<Round> round, std::string address,
+                                        Time deadline) {
+  MarkCovered("metadata.direct_path_probe");
+  const Time handshake_deadline = context_.GetTime() + kMaxSilenceTimeout;
+  const auto channel = Channel::Connect(context_.node, pb::ROLE_STORAGE, address);
+  // A refusal proves no exit here: it may come from the firewall that the session avoids.
+  channel->Call(MakePing(), kMaxSilenceTimeout, [round](const CallResult& result) {
+    if (result.ok()) round->verdict.GetSetter()(Verdict::kAlive);
+  });
+  while (context_.GetTime() < deadline) {
+    co_await Sleep(context_.node.loop,
+                   std::min(kHandshakePollInterval, deadline - context_.GetTime()));
+    if (round->route_kind == RouteKind::kIndirect && channel->IsHandshaking())
+      deadline = std::max(deadline, handshake_deadline);
+  }
 }
 
 Task<FailureDetector::Verdict> FailureDetector::RunRound(TestTarget target, bool may_use_session) {
@@ -216,11 +248,14 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(TestTarget target, bool
   const auto channel = session != nullptr && may_use_session
                            ? session->channel
                            : Channel::Connect(context_.node, pb::ROLE_STORAGE, target.address);
+  if (session != nullptr && may_use_session) round->route_kind = GetRouteKind(*session);
   pb::Request request = MakePing();
   if (session == nullptr) request.set_announce_leader(context_.node.name);
   const auto on_done = [round, direct = channel.get()](const Status& status) {
     const auto decide = round->verdict.GetSetter();
     if (status.ok()) decide(Verdict::kAlive);
+    // The relay or the tunnel may have failed. The next round connects directly.
+    if (round->route_kind == RouteKind::kIndirect) decide(Verdict::kInconclusive);
     if (absl::IsFailedPrecondition(direct->GetCloseReason())) decide(Verdict::kRefused);
     // A process that is exiting resets connections before it refuses them.
     if (absl::IsAborted(direct->GetCloseReason())) decide(Verdict::kInconclusive);

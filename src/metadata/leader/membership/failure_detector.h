@@ -14,7 +14,8 @@ namespace petal {
 // Probes suspected storage servers, and turns the results into exclusions. A server that a gateway
 // and the leader both find late is bypassed at once. It is down if it refuses connections, or if
 // another storage server confirms its silence, so neither a paused leader nor a bad link to the
-// leader takes a healthy server out.
+// leader takes a healthy server out. The silence of a session in a relay or a tunnel counts only
+// together with that of a direct connection.
 class FailureDetector {
  public:
   FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions);
@@ -38,6 +39,8 @@ class FailureDetector {
 
  private:
   enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
+  // The route of the channel on which a round pings the server.
+  enum class RouteKind { kDirect, kIndirect, kUnknown };
   struct Round;
   struct Probe {
     TestTarget target;
@@ -55,6 +58,10 @@ class FailureDetector {
   Task<Verdict> RunRound(TestTarget target, bool may_use_session);
   Task<> WatchForLateness(std::shared_ptr<SpeedTest> test);
   Task<> WatchForSilence(std::shared_ptr<Round> round, TestTarget target);
+  RouteKind GetRouteKind(const ServerSession& session) const;
+  // Pings `address` on a new connection, and returns at `deadline`. For RouteKind::kIndirect, it
+  // waits up to kMaxSilenceTimeout if the server's host has accepted the connection by then.
+  Task<> ProbeDirectPath(std::shared_ptr<Round> round, std::string address, Time deadline);
   // How long a late server may stay silent before it is down.
   Duration GetSilenceTimeout(const std::string& address) const;
   void AskPeers(const std::shared_ptr<Round>& round, const TestTarget& target);
