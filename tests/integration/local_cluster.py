@@ -31,6 +31,7 @@ PROGRESS_LINE = (
     rf"(?:{COPY_TITLE}) [^:\n]+: {SIZE}(?: of {SIZE})?, {SIZE}/s(?:, about \S+ \w+ left)?\n"
     r"|(?:(?:Converting|Draining|Removing) [^:\n]+|Waiting): .+\n")
 CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")
+BYPASS_EVENT = re.compile(r"(storage-\d+) is (?:bypassed|down):")
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -198,7 +199,8 @@ class LocalCluster:
         """Waits for health ok with every device, gateway and metadata server present."""
         wait_until(lambda: is_healthy(self.run_json("status")), "the cluster is healthy")
 
-    def query_healthy_cluster(self, *arguments: object) -> Any:
+    def query_healthy_cluster(self, *arguments: object,
+                              is_status_healthy: Callable[[Any], bool] = is_healthy) -> Any:
         """Returns the JSON result of a read-only command for a state that `status` calls healthy.
 
         A server that is scheduled late can be bypassed at any time, also just after
@@ -209,13 +211,50 @@ class LocalCluster:
         def try_query() -> bool:
             nonlocal result
             before = self.run_json("status")
-            if not is_healthy(before):
+            if not is_status_healthy(before):
                 return False
             result = self.run_json(*arguments)
             after = self.run_json("status")
-            return is_healthy(after) and after["epoch"] == before["epoch"]
+            return is_status_healthy(after) and after["epoch"] == before["epoch"]
         wait_until(try_query, f"the cluster is healthy during {arguments}")
         return result
+
+    def list_home_servers(self, disk: str) -> list[list[str]]:
+        """Waits for health ok, and returns the servers of the replicas of each segment."""
+        return [[replica["server"] for replica in segment["replicas"]]
+                for segment in self.query_healthy_cluster("disk", "show", disk)["segments"]]
+
+    def wait_for_healthy_epoch(self) -> int:
+        """Returns an epoch in which the cluster is healthy and no bypass is pending."""
+        def has_no_bypass(status: Any) -> bool:
+            kinds = {problem["kind"] for problem in status["problem_details"]}
+            return is_healthy(status) and not kinds & {"server_slow", "device_slow"}
+        return int(self.query_healthy_cluster("status", is_status_healthy=has_no_bypass)["epoch"])
+
+    def wait_for_bypass(self, start_epoch: int, description: str) -> str:
+        """Returns the first server that events show as bypassed or down after `start_epoch`."""
+        def list_servers() -> list[str]:
+            return [match[1] for event in self.run_json("events") if event["epoch"] > start_epoch
+                    and (match := BYPASS_EVENT.search(event["text"]))]
+        wait_until(list_servers, description)
+        return list_servers()[0]
+
+    def kill_servers_of_healthy_cluster(self, *servers: str,
+                                        signal_number: int = signal.SIGKILL) -> None:
+        """Sends the signal to `servers` while no other server is bypassed.
+
+        A bypass as slow counts as a failure, and can start between `status` and the signal. If
+        the events show such a bypass, `servers` are started again and the signal is repeated.
+        """
+        def try_kill() -> bool:
+            start_epoch = self.wait_for_healthy_epoch()
+            self.kill_nodes(*servers, signal_number=signal_number)
+            if self.wait_for_bypass(start_epoch, f"one of {servers} is bypassed") in servers:
+                return True
+            for server in servers:
+                self.manage("start-node", server)
+            return False
+        wait_until(try_kill, f"the failure of {servers} precedes every other bypass")
 
     def scrub_disk(self, name: str) -> Any:
         """Returns the result of a scrub, which must succeed."""

@@ -120,8 +120,7 @@ def test_disk_life_cycle(cluster):
     cluster.run("disk", "resize", "status", "--size", "1.5G")
     disk = cluster.run_json("disk", "show", "status")
     assert (disk["size_bytes"], disk["attachments"]) == (3 * GIB // 2, ["gateway-0"])
-    assert all(len({replica["server"] for replica in segment["replicas"]}) == 2
-               for segment in disk["segments"])
+    assert all(len(set(servers)) == 2 for servers in cluster.list_home_servers("status"))
     assert "1.5 GiB" in cluster.run("disk", "show", "status")
 
     cluster.run("disk", "detach", "status", "--gateway", "gateway-0")

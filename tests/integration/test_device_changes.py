@@ -1,5 +1,6 @@
 """Adding, draining and replacing the devices of running servers, and maintenance, under load."""
 
+import json
 import mmap
 import os
 import random
@@ -11,7 +12,7 @@ from typing import Any
 
 import pytest
 
-from local_cluster import KIB, MIB, LocalCluster, run_petal, wait_until
+from local_cluster import KIB, MIB, PETAL_BINARY, LocalCluster, run_petal, run_process, wait_until
 from nbd_io import has_pattern, write_pattern
 from test_program_interface import get_error_code
 from verified_load import DISK_SIZE, VerifiedLoad
@@ -194,15 +195,26 @@ def test_failing_device_is_drained_and_replaced(new_cluster: LocalCluster, copy_
     assert has_pattern(uri, seed=1, length=16 * MIB)
 
 
+def try_start_maintenance(cluster: LocalCluster) -> bool:
+    """Returns false if the bypass of a late server has prevented the handover of NODE."""
+    start_epoch = cluster.wait_for_healthy_epoch()
+    result = run_process(PETAL_BINARY, "--config", cluster.config_path, "--timeout", 120,
+                         "server", "maintenance", NODE, "--duration", "2h", "--json")
+    if result.returncode == 0 and (server := json.loads(result.stdout))["state"] == "maintenance":
+        assert 7000 < server["maintenance_seconds_left"] <= 7200
+        return True
+    assert result.returncode == 0 or "has no current copy without" in result.stderr, result
+    cluster.wait_for_bypass(start_epoch, f"a bypass explains {result}")
+    cluster.run("server", "maintenance", NODE, "--end")
+    return False
+
+
 @pytest.mark.parametrize("copy_count", [2, 3])
 def test_maintenance_postpones_remirroring(new_cluster: LocalCluster, copy_count: int) -> None:
     cluster = new_cluster
     with VerifiedLoad([create_cluster(cluster, copy_count, "--expulsion-timeout", "2s")]) as load:
         load.wait_for_progress()
-        cluster.wait_until_healthy()
-        server = cluster.run_json("server", "maintenance", NODE, "--duration", "2h")
-        assert server["state"] == "maintenance"
-        assert 7000 < server["maintenance_seconds_left"] <= 7200
+        wait_until(lambda: try_start_maintenance(cluster), f"{NODE} is in maintenance")
         if copy_count == 2:
             command = "server maintenance storage-1 --duration 2h"
             assert get_error_code(cluster, command) == "failed_precondition"

@@ -161,8 +161,7 @@ def test_disk_serves_beside_a_killed_server_and_a_partitioned_neighbour(new_clus
         uri = cluster.create_attached_disk("disk", DISK_SIZE)
         with VerifiedLoad([uri]) as load:
             load.wait_for_progress()
-            replicas = cluster.run_json("disk", "show", "disk")["segments"][0]["replicas"]
-            survivor, killed = (replica["server"] for replica in replicas[:2])
+            survivor, killed = cluster.list_home_servers("disk")[0]
             set_partition(survivor)
             cluster.stop_node(killed)
             load.wait_for_progress()

@@ -144,8 +144,7 @@ def test_waiting_write_continues_without_repeating_its_overwritten_part(new_clus
     cluster.create(server_count=5)
     uri = cluster.create_attached_disk("a", DISK_SIZE)
     write_pattern(uri, seed=1)
-    servers = [{replica["server"] for replica in segment["replicas"]}
-               for segment in cluster.run_json("disk", "show", "a")["segments"]]
+    servers = [set(homes) for homes in cluster.list_home_servers("a")]
     index = next(index for index in range(1, len(servers)) if servers[index] != servers[index - 1])
     # The block at `offset` stays available, and the next one does not.
     offset = index * STRIPE_SIZE - BLOCK_SIZE

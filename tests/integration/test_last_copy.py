@@ -18,7 +18,7 @@ def test_expelled_server_restores_the_blocks_that_its_neighbour_lost(new_cluster
     new_cluster.create("--device-size", "128M", "--expulsion-timeout", "1s")
     uri = new_cluster.create_attached_disk("vm", "64M")
     write_pattern(uri, seed=1)
-    damaged_server, neighbour = list_servers(new_cluster, "current")
+    damaged_server, neighbour = new_cluster.list_home_servers("vm")[0]
     pattern = random.Random(1).randbytes(PATTERN_LENGTH)
     with open(new_cluster.directory / damaged_server / "data/device-0", "r+b") as file:
         with mmap.mmap(file.fileno(), 0) as device:
@@ -43,7 +43,7 @@ def test_merge_after_a_trim_of_two_tebibytes(new_cluster):
     new_cluster.create("--device-size", "128M")
     uri = new_cluster.create_attached_disk("vm", "2T")
     write_pattern(uri, seed=1)
-    absent_server, survivor = list_servers(new_cluster, "current")
+    absent_server, survivor = new_cluster.list_home_servers("vm")[0]
     new_cluster.stop_node(absent_server)
     with connect_nbd(uri) as handle:
         for offset in range(GIB, handle.get_size(), GIB):

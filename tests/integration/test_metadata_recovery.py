@@ -73,8 +73,7 @@ def test_segment_awaits_disk_recover_across_a_second_metadata_recovery(new_clust
         segment = cluster.run_json("disk", "show", "disk")["segments"][0]
         return {replica["server"] for replica in segment["replicas"]}
 
-    cluster.wait_until_healthy()
-    stale_server = min(list_servers())
+    stale_server = min(cluster.list_home_servers("disk")[0])
     cluster.stop_node(stale_server)
     write_pattern(uri, seed=2)
     lost_servers = sorted(list_servers() - {stale_server})[:2]

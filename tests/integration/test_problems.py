@@ -23,7 +23,7 @@ def wait_for_problem(cluster, kind):
 def test_problems_are_named_although_every_replica_is_current(new_cluster):
     cluster = new_cluster
     create_cluster_with_data(cluster)
-    assert re.match(r"Health +ok\n", cluster.run("status"))
+    wait_until(lambda: re.match(r"Health +ok\n", cluster.run("status")), "there is no problem")
     damaged_path = cluster.directory / "storage-1/data/device-damaged"
     damaged_path.write_bytes((cluster.directory / "storage-1/data/device-0").read_bytes()[:8192])
     with damaged_path.open("r+b") as file:

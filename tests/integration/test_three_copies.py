@@ -5,6 +5,7 @@ import tomllib
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -19,16 +20,28 @@ from test_scrub import DAMAGED_OFFSETS, flip_bits
 from verified_load import DISK_SIZE, VerifiedLoad
 
 
-def list_copy_sets(cluster: LocalCluster, disk: str) -> list[list[str]]:
-    """Returns the sorted servers with a current replica, for each segment."""
+def extract_copy_sets(details: Any) -> list[list[str]]:
+    """Returns the sorted servers with a current replica, for each segment of a `disk show`."""
     return [sorted({replica["server"] for replica in segment["replicas"]
-                    if replica["state"] == "current"})
-            for segment in cluster.run_json("disk", "show", disk)["segments"]]
+                    if replica["state"] == "current"}) for segment in details["segments"]]
+
+
+def list_copy_sets(cluster: LocalCluster, disk: str) -> list[list[str]]:
+    return extract_copy_sets(cluster.run_json("disk", "show", disk))
+
+
+def list_healthy_copy_sets(cluster: LocalCluster, disk: str) -> list[list[str]]:
+    return extract_copy_sets(cluster.query_healthy_cluster("disk", "show", disk))
+
+
+def has_copy_count(details: Any, copy_count: int) -> bool:
+    return (details["copy_count"] == copy_count
+            and set(map(len, extract_copy_sets(details))) == {copy_count})
 
 
 def has_copies(cluster: LocalCluster, disk: str, copy_count: int) -> bool:
-    return (cluster.run_json("disk", "show", disk)["copy_count"] == copy_count
-            and set(map(len, list_copy_sets(cluster, disk))) == {copy_count})
+    """Waits for health ok, and returns whether each segment then has `copy_count` copies."""
+    return has_copy_count(cluster.query_healthy_cluster("disk", "show", disk), copy_count)
 
 
 def list_problem_kinds(cluster: LocalCluster) -> set[str]:
@@ -156,7 +169,8 @@ def test_new_cluster_records_the_default(tmp_path: Path) -> None:
 def test_status_tells_two_copies_from_one(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     uri = create_written_disk(cluster, server_count=5)
-    copy_sets = list_copy_sets(cluster, "vm")
+    start_epoch = cluster.wait_for_healthy_epoch()
+    copy_sets = list_healthy_copy_sets(cluster, "vm")
     for failure_count in (1, 2):
         failed_servers = copy_sets[0][:failure_count]
         cluster.stop_node(failed_servers[-1])
@@ -164,10 +178,18 @@ def test_status_tells_two_copies_from_one(new_cluster: LocalCluster) -> None:
         wait_until(lambda: cluster.run_json("status")["up_server_count"] == 5 - failure_count,
                    "the server is down")
         segment_counts = Counter(len(set(servers) - set(failed_servers)) for servers in copy_sets)
-        status = cluster.run_json("status")
-        assert status["health"] == "degraded"
-        assert status["degraded_segment_count"] == segment_counts[1] + segment_counts[2]
-        assert status["single_copy_segment_count"] <= segment_counts[1]
+        degraded_count = segment_counts[1] + segment_counts[2]
+
+        def list_causes() -> list[set[str]]:
+            status = cluster.run_json("status")
+            assert status["health"] == "degraded"
+            if (status["degraded_segment_count"] == degraded_count
+                    and status["single_copy_segment_count"] <= segment_counts[1]):
+                return []
+            return [set(cluster.list_nodes("storage")) - set(failed_servers)]
+        check_unless_bypassed(
+            cluster, start_epoch, list_causes,
+            f"{degraded_count} segments are degraded, at most {segment_counts[1]} with one copy")
         assert "third_copy_missing" in list_problem_kinds(cluster)
     wait_until(lambda: cluster.run_json("disk", "show", "vm")["min_current_copy_count"] == 2,
                "every segment has a second copy, long before the expulsion")
@@ -181,7 +203,7 @@ def test_three_servers_report_the_last_copy_and_accept_replacements(
     uri = create_written_disk(cluster, server_count=3)
     assert "three copies of disk" in cluster.get_error("server", "drain", "storage-0")
     cluster.run("disk", "create", "other", "--size", "1G", "--copies", 2)
-    cluster.stop_node("storage-0")
+    cluster.kill_servers_of_healthy_cluster("storage-0")
     wait_until(lambda: "server_down" in list_problem_kinds(cluster), "storage-0 is down")
     assert "3 storage servers" in cluster.get_error("disk", "set", "other", "--copies", 3)
     cluster.run("disk", "delete", "other")
@@ -195,7 +217,6 @@ def test_three_servers_report_the_last_copy_and_accept_replacements(
     cluster.run("server", "remove", "storage-1", "--no-wait")
     for server in ("storage-0", "storage-1"):
         cluster.run("server", "remove", server)
-    cluster.wait_until_healthy()
     assert has_copies(cluster, "vm", 3) and has_pattern(uri, seed=1)
 
 
@@ -240,8 +261,8 @@ def test_drain_and_growth_keep_three_copies_under_load(new_cluster: LocalCluster
     with VerifiedLoad([cluster.create_attached_disk("vm", DISK_SIZE)]) as load:
         load.wait_for_progress()
         cluster.run("server", "drain", "storage-0")
-        cluster.wait_until_healthy()
-        assert list_copy_sets(cluster, "vm") == [["storage-1", "storage-2", "storage-3"]] * 32
+        copy_sets = list_healthy_copy_sets(cluster, "vm")
+        assert copy_sets == [["storage-1", "storage-2", "storage-3"]] * 32
         cluster.manage("add-servers", "--count", 1)
         wait_until(lambda: any("storage-4" in servers for servers in list_copy_sets(cluster, "vm")),
                    "the new server has a replica")
@@ -259,10 +280,10 @@ def test_converted_disk_survives_a_rack_and_a_server_under_load(new_cluster: Loc
     with VerifiedLoad([cluster.create_attached_disk("vm", DISK_SIZE)]) as load:
         load.wait_for_progress()
         cluster.run("disk", "set", "vm", "--copies", 3)
-        cluster.wait_until_healthy()
-        for servers in list_copy_sets(cluster, "vm"):
+        for servers in list_healthy_copy_sets(cluster, "vm"):
             assert len({racks[server] for server in servers}) == 3
-        cluster.kill_nodes("storage-1", *(server for server in racks if racks[server] == "rack-0"))
+        cluster.kill_servers_of_healthy_cluster(
+            "storage-1", *(server for server in racks if racks[server] == "rack-0"))
         load.wait_for_progress()
 
 
@@ -279,7 +300,6 @@ def test_conversion_checks_the_capacity(new_cluster: LocalCluster) -> None:
     for index in range(fitting_count):
         cluster.run("disk", "set", f"vm-{index}", "--copies", 3, "--no-wait")
     assert "usable capacity" in cluster.get_error("disk", "set", "vm-3", "--copies", 3)
-    cluster.wait_until_healthy()
     assert has_copies(cluster, "vm-0", 3) and has_copies(cluster, "vm-3", 2)
     cluster.run("disk", "set", "vm-0", "--copies", 2)
     assert cluster.run_json("disk", "set", "vm-3", "--copies", 3)["min_current_copy_count"] == 3
@@ -302,9 +322,10 @@ def test_full_cluster_restores_three_copies_after_the_loss_of_two_servers(
     wait_until(lambda: min(map(len, list_copy_sets(cluster, "vm"))) >= 3, "no server is bypassed")
     cluster.kill_nodes(*lost_servers)
     write_pattern(uri, seed=2)
-    wait_until(lambda: cluster.run_json("status")["health"] == "ok", "the data is re-mirrored")
-    assert has_copies(cluster, "vm", 3)
-    assert not set(lost_servers).intersection(sum(list_copy_sets(cluster, "vm"), []))
+    details = cluster.query_healthy_cluster(
+        "disk", "show", "vm", is_status_healthy=lambda status: status["health"] == "ok")
+    assert has_copy_count(details, 3)
+    assert not set(lost_servers).intersection(sum(extract_copy_sets(details), []))
     assert has_pattern(uri, seed=2) and has_stripes(uri, 1, PATTERN_LENGTH, length)
 
 
@@ -328,9 +349,8 @@ def test_disk_of_the_previous_release_is_converted_through_a_crash(
     for node in STORAGE + METADATA + GATEWAYS:
         cluster.stop_node(node)
     cluster.manage("up")
-    cluster.wait_until_healthy()
     assert has_copies(cluster, "vm", 3)
-    cluster.kill_nodes(*list_copy_sets(cluster, "vm")[0][:2])
+    cluster.kill_servers_of_healthy_cluster(*list_healthy_copy_sets(cluster, "vm")[0][:2])
     assert has_pattern(uri, seed=2) and has_pattern(cluster.attach_disk("vm@old"), seed=1)
 
 
@@ -356,7 +376,6 @@ def test_metadata_recovery_keeps_the_copy_counts(new_cluster: LocalCluster, tmp_
     destroy_metadata(cluster, METADATA_NODES)
     run_petal("--config", cluster.config_path, *get_recover_arguments(cluster), *options)
     cluster.manage("up")
-    cluster.wait_until_healthy()
     for disk, uri in uris.items():
         assert has_copies(cluster, disk, 3) and has_pattern(uri, seed=1)
 
@@ -365,7 +384,7 @@ def test_disk_recovery_restores_three_copies(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     create_written_disk(cluster, server_count=6)
     cluster.run("disk", "detach", "vm", "--gateway", "gateway-0")
-    lost_servers = list_copy_sets(cluster, "vm")[0]
+    lost_servers = list_healthy_copy_sets(cluster, "vm")[0]
     cluster.kill_nodes(*lost_servers)
     wait_until(lambda: "disk_unavailable" in list_problem_kinds(cluster), "a segment is lost")
     cluster.run("disk", "recover", "vm", "--accept-data-loss")
@@ -373,5 +392,4 @@ def test_disk_recovery_restores_three_copies(new_cluster: LocalCluster) -> None:
         cluster.run("server", "remove", server)
     uri = cluster.attach_disk("vm")
     write_pattern(uri, seed=2)
-    cluster.wait_until_healthy()
     assert has_copies(cluster, "vm", 3) and has_pattern(uri, seed=2)

@@ -16,8 +16,7 @@ def test_partitioned_gateway_bypasses_a_server_beside_a_partitioned_neighbour(ne
         uri = cluster.create_attached_disk("disk", DISK_SIZE)
         with VerifiedLoad([uri]) as load:
             load.wait_for_progress()
-            replicas = cluster.run_json("disk", "show", "disk")["segments"][0]["replicas"]
-            survivor, killed = (replica["server"] for replica in replicas[:2])
+            survivor, killed = cluster.list_home_servers("disk")[0]
             # The survivor's tunnel runs inside that of the gateway.
             set_partition("gateway-0", survivor)
             wait_for_tunnel(cluster, survivor)
