@@ -15,7 +15,7 @@ has taken meanwhile. Acknowledging a write that such a snapshot holds would brea
 | Skip no layers. | The former majority may have told a gateway of a layer that no store has seen. |
 | Send the newest snapshot's layer in the disk's view. | It changes the protocol, and the write's missing parts would be issued in another layer than its stored ones. |
 
-The checker accepts this abort only for a write that is pending at the end of a recovery. It first required a write that was pending at the start, and so failed seed 11301178 (feature level 3),
-whose write was sent 37 ms later, before the fence. The limits of P4 name both cases.
+The checker accepts this abort only for a write that was sent before the recovery began, so a seed that sends one during the recovery still fails,
+as 11301178 does at feature level 3. Accepting it for every write that is pending at the end of a recovery passed that seed, but would widen an exemption for an open bug.
 
-**Test.** The expected failure `SharedDiskRecoveryBugTest.KnownBugMetadataRecoveryAbortsAStoredWrite`, with a write from before and from after the start of the recovery.
+**Test.** The expected failure `SharedDiskRecoveryBugTest.KnownBugMetadataRecoveryAbortsAStoredWrite`.

@@ -16,6 +16,7 @@ Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Statu
 
 Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
                            const RecoveryOptions& options, std::vector<std::string>* warnings) {
+  MarkCovered("simulator.metadata_recovery");
   SimulatedProcess& process = node.GetProcess();
   process.Restart();
   paxos::Storage& open_storage = process.Adopt(node.GetStorage().Open(process));
@@ -28,8 +29,6 @@ Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
       StoreResult(RecoverMetadata(process, process.GetNetwork(), open_storage, member, options),
                   result, warnings));
   process.GetSimulation().RunUntil([&] { return result.has_value(); }, 5min);
-  // Every write that the recovery can abort is pending now, even one that was sent after its start.
-  MarkCovered("simulator.metadata_recovery");
   node.Kill();
   if (result == absl::OkStatus()) cluster.GetAgreementChecker().ForgetChosenValues();
   return result.value_or(absl::DeadlineExceededError("the recovery did not finish"));

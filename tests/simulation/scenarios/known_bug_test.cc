@@ -134,13 +134,9 @@ TEST_F(TwoServersDuringUpgradeTest, KnownBugWriteWaitsForAHungDriveWithoutALeade
   ASSERT_OK(WriteDisk());
 }
 
-// The parameter is whether the write is sent after the start of the recovery.
-class SharedDiskRecoveryBugTest : public RecoveryScenario,
-                                  public testing::WithParamInterface<bool> {};
+using SharedDiskRecoveryBugTest = RecoveryScenario;
 
-INSTANTIATE_TEST_SUITE_P(SendTimes, SharedDiskRecoveryBugTest, testing::Bool());
-
-TEST_P(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
+TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
   ASSERT_OK(WriteDisk());
   StorageNode& replica = *ListReplicas("current").front();
@@ -148,16 +144,8 @@ TEST_P(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
   // Only the other replica stores the write before the recovery fences both.
   replica.Kill();
   const auto result = std::make_shared<Status>(absl::DeadlineExceededError("no answer"));
-  const auto submit_write = [&] {
-    GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
-                                [result](const Status& status) { *result = status; });
-  };
-  const bool is_sent_during_recovery = GetParam();
-  if (is_sent_during_recovery) {
-    simulation_.Schedule(110ms, submit_write);
-  } else {
-    submit_write();
-  }
+  GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
+                              [result](const Status& status) { *result = status; });
   simulation_.RunFor(100ms);
   replica.Start();
   // The recovery needs gateway-0, as a witness of the restarted server.
