@@ -20,4 +20,7 @@ Losing its segment counts as a reboot of the daemon's machine, so no witness was
 **Cost.** A deleted cluster's segments stay until a reboot or `ipcrm`, and after about 300 local clusters no new daemon starts, nor does another program get a segment. A daemon needs System V shared memory.
 The tests and the local benchmarks remove their segments. A daemon of 0.6.0 on the same machine still removes those of other daemons, so pytest uses an IPC namespace for each worker and module where it may create one.
 
-**Tests.** `HostMemoryTest.ContentSurvivesBesideManyStoppedDaemons`, `NewSegmentIsRefusedAtTheKernelLimitAndNoneIsRemoved`, and `test_host_memory.py`.
+**A regression.** An independent tester (a model) of the fix limited a gateway's address space. Each failed attachment left a segment without a name, and after eight no key was free, so the gateway never started again.
+That segment is now removed. The tester also saw that a failed first `cluster up` leaves its segments, and that the log advises replacing an added device before the server exits at the limit. Both remain.
+
+**Tests.** `HostMemoryTest.ContentSurvivesBesideManyStoppedDaemons`, `FailedAttachmentsUseUpNoKey`, `NewSegmentIsRefusedAtTheKernelLimitAndNoneIsRemoved`, and `test_host_memory.py`.

@@ -98,15 +98,21 @@ StatusOr<SegmentMapping> CreateSegment(const std::string& name, size_t segment_s
     return absl::ResourceExhaustedError("no key of a shared memory segment is free");
   const std::string description = fmt::format("shared memory segment {:#x}", free_key);
   id = shmget(free_key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
-  if (id < 0 && errno == ENOSPC) {
+  if (id < 0 && (errno == ENOSPC || errno == EINVAL)) {
     return absl::ResourceExhaustedError(fmt::format(
-        "cannot create {} for host memory: the limit kernel.shmmni or kernel.shmall is reached; "
-        "raise it with sysctl, or remove the segments of deleted clusters with ipcrm",
-        description));
+        "cannot create {} of {} bytes for host memory: it exceeds kernel.shmmni, kernel.shmall or "
+        "kernel.shmmax; raise that with sysctl, or remove the segments of deleted clusters with "
+        "ipcrm",
+        description, segment_size));
   }
   if (id < 0) return MakeFileError("create", description);
   SegmentMapping mapping = AttachSegment(id, 0);
-  if (mapping == nullptr) return MakeFileError("attach", description);
+  if (mapping == nullptr) {
+    const Status error = MakeFileError("attach", description);
+    // It is empty, and without its name it would occupy a key for good.
+    shmctl(id, IPC_RMID, nullptr);
+    return error;
+  }
   std::copy_n(name.begin(), std::min(name.size(), kSegmentNameSize), mapping.get());
   spdlog::info("host memory: created {}", description);
   return mapping;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
@@ -121,6 +122,24 @@ TEST_F(HostMemoryTest, ContentSurvivesBesideManyStoppedDaemons) {
   RunInIpcNamespace([this] {
     for (int index = 0; index < 520; ++index) OpenMemory(std::to_string(index), "test 1", 1);
     EXPECT_EQ(GetLastByte(OpenMemory("node.toml")), 7);
+  });
+}
+
+TEST_F(HostMemoryTest, FailedAttachmentsUseUpNoKey) {
+  RunInIpcNamespace([this] {
+    const auto open_memory = [this] {
+      return HostMemory::Open("cluster", GetDirectory() / "large.toml", "test 1", 64 * kMiB)
+          .status();
+    };
+    rlimit limit{};
+    ASSERT_EQ(getrlimit(RLIMIT_AS, &limit), 0);
+    const uint64_t page_count = std::stoull(ReadFile("/proc/self/statm").value());
+    const rlimit reduced_limit{page_count * getpagesize() + 32 * kMiB, limit.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_AS, &reduced_limit), 0);
+    for (int count = 0; count < 10; ++count)
+      EXPECT_THAT(GetMessage(open_memory()), testing::HasSubstr("cannot attach"));
+    ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+    EXPECT_EQ(open_memory(), absl::OkStatus());
   });
 }
 
