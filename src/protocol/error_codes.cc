@@ -1,9 +1,14 @@
 #include "protocol/error_codes.h"
 
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
 namespace petal {
 namespace {
 
 constexpr const char* kInUsePayload = "petal/in_use";
+constexpr const char* kRemovalPendingSuffix =
+    "replicas; run the command again when they have been copied";
 
 }  // namespace
 
@@ -14,6 +19,15 @@ Status MakeInUseError(const std::string& message) {
 }
 
 bool IsInUse(const Status& status) { return status.GetPayload(kInUsePayload).has_value(); }
+
+Status MakeRemovalPendingError(const std::string& server_name, size_t replica_count) {
+  return absl::UnavailableError(
+      fmt::format("{} still holds {} {}", server_name, replica_count, kRemovalPendingSuffix));
+}
+
+bool IsRemovalPending(const Status& status) {
+  return absl::StrContains(status.message(), kRemovalPendingSuffix);
+}
 
 const char* GetErrorCodeName(const Status& status) {
   switch (status.code()) {

@@ -3,8 +3,10 @@
 import os
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS
+from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, wait_until
 from nbd_io import connect_nbd, write_pattern
 
 
@@ -55,6 +57,23 @@ def test_snapshot_that_timed_out_is_not_created_later(cluster):
 def test_removal_that_no_device_confirms_ends(cluster):
     cluster.kill_nodes(*cluster.list_nodes("storage"))
     assert "is committed" in cluster.get_error("server", "remove", "storage-0", "--timeout", 5)
+
+
+def test_removal_without_waiting_returns_only_once_a_leader_has_started_it(new_cluster):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    write_pattern(cluster.create_attached_disk("vm", "64M"), seed=1)
+    cluster.stop_node("storage-0")
+    wait_until(lambda: cluster.run_json("server", "list")[0]["state"] == "down",
+               "storage-0 is down")
+    cluster.kill_nodes("metadata-0", signal_number=signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(cluster.run, "server", "remove", "storage-0", "--no-wait")
+        # Longer than the command's first attempt.
+        time.sleep(4)
+        cluster.kill_nodes("metadata-0", signal_number=signal.SIGCONT)
+        removal.result()
+    assert "an operator expelled storage-0" in cluster.run("events")
 
 
 def test_commands_succeed_in_a_cluster_without_storage_servers(cluster):

@@ -12,6 +12,7 @@
 #include "cli/local/node.h"
 #include "cli/progress.h"
 #include "cli/usage_error.h"
+#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
@@ -87,8 +88,8 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
       return true;
     }
     PETAL_RETURN_IF_ERROR(server.status());
-    if (no_wait && (server->state() == "draining" || SumDevices(*server).up_device_count == 0))
-      return false;
+    // An attempt also times out if it reaches no leader.
+    if (no_wait && IsRemovalPending(status)) return false;
     PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, *server));
     PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, *server, progress));
   }

@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/device_commands.h"
+#include "protocol/error_codes.h"
 #include "runtime/address.h"
 
 namespace petal {
@@ -263,9 +264,7 @@ StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,
     holds_data = holds_data || state.HoldsData(store);
   }
   if (holds_data) {
-    return absl::UnavailableError(
-        fmt::format("{} still holds {} replicas; run the command again when they have been copied",
-                    request.name(), replica_count));
+    return MakeRemovalPendingError(request.name(), replica_count);
   }
   return Mutation([id = server->id(), name = request.name()](GlobalState& target) {
     target.RemoveServer(id);
