@@ -205,6 +205,23 @@ TEST_F(LastCopyTest, RecoveryGivesUpAnOfflineCopyBeforeItsExpulsion) {
   ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}));
 }
 
+TEST_F(LastCopyTest, RecoveryWaitsWhileItsRemirroringMakesProgress) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_EQ(RunRequest(kReadFirstBlock, 6s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  DriveOptions& options = left_->GetDrives().front()->GetOptions();
+  options.bytes_per_second = 48 * kKiB;
+  const Duration start_time = simulation_.GetElapsedTime();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'", 5min));
+  EXPECT_GT(simulation_.GetElapsedTime() - start_time, 30s);
+  options.bytes_per_second = 0;
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+  ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}));
+}
+
 TEST_F(LastCopyTest, RecoveryWithoutASecondServerFailsAndKeepsTheOfflineCopy) {
   CorruptFirstBlock(*left_);
   for (StorageNode& node : cluster_.GetStorageNodes()) {

@@ -23,7 +23,7 @@ class AdminService {
         feature_gate_(problem_finder.GetFeatureGate()),
         creator_(context, membership.GetPlacementLock()),
         reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder),
-        recoverer_(context, monitor, reconciler, membership, reporter_,
+        recoverer_(context, monitor, reports, reconciler, membership, reporter_,
                    problem_finder.GetFeatureGate(), gateways) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);

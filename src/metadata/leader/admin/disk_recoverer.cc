@@ -84,10 +84,21 @@ Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempoten
   }
   PETAL_RETURN_IF_ERROR(losses_.GetFailure(id));
   PETAL_RETURN_IF_ERROR(losses_.CheckRefusals(id));
-  if (losses_.RenewCommand(id)) reconciler_.MarkDisk(id);
+  if (losses_.RenewCommand(id, IsRemirroring(disk))) reconciler_.MarkDisk(id);
   if (!losses_.IsStalled(id)) return absl::UnavailableError(DescribeWait(disk));
   losses_.FailCommand(id, DescribeWait(disk));
   return losses_.GetFailure(id);
+}
+
+bool DiskRecoverer::IsRemirroring(const DiskState& disk) const {
+  if (reports_.GetRepairBytesPerSecond() == 0) return false;
+  const auto is_copying = [&](const ReplicaEntry& entry) {
+    return entry.state == ReplicaState::kSyncing && monitor_.IsUp(entry.store);
+  };
+  return std::ranges::any_of(ListSegmentsToRecover(disk), [&](uint32_t index) {
+    return losses_.CoversSegment({disk.record.id(), index}) &&
+           std::ranges::any_of(disk.segments[index].config.replicas, is_copying);
+  });
 }
 
 std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {

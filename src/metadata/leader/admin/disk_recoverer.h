@@ -7,11 +7,13 @@ namespace petal {
 // The steps of `disk recover` before and after its command is committed.
 class DiskRecoverer {
  public:
-  DiskRecoverer(LeaderContext& context, const StoreMonitor& monitor, Reconciler& reconciler,
-                MembershipManager& membership, const StatusReporter& reporter,
-                const FeatureGate& feature_gate, GatewaySessions& gateways)
+  DiskRecoverer(LeaderContext& context, const StoreMonitor& monitor, const StoreReports& reports,
+                Reconciler& reconciler, MembershipManager& membership,
+                const StatusReporter& reporter, const FeatureGate& feature_gate,
+                GatewaySessions& gateways)
       : context_(context),
         monitor_(monitor),
+        reports_(reports),
         reconciler_(reconciler),
         losses_(reconciler.GetAcceptedLosses()),
         membership_(membership),
@@ -34,10 +36,13 @@ class DiskRecoverer {
   // Returns whether the segment is unavailable, or has damaged blocks that wait for a down store.
   bool NeedsRecovery(SegmentId id) const;
   std::set<uint32_t> ListSegmentsToRecover(const DiskState& disk) const;
+  // Returns whether repair makes progress, and a segment that the command covers waits for it.
+  bool IsRemirroring(const DiskState& disk) const;
   std::string DescribeWait(const DiskState& disk) const;
 
   LeaderContext& context_;
   const StoreMonitor& monitor_;
+  const StoreReports& reports_;
   Reconciler& reconciler_;
   AcceptedLosses& losses_;
   MembershipManager& membership_;

@@ -44,10 +44,10 @@ Status AcceptedLosses::CheckOutageTimes(DiskId disk) const {
   return absl::OkStatus();
 }
 
-bool AcceptedLosses::RenewCommand(DiskId disk) {
+bool AcceptedLosses::RenewCommand(DiskId disk, bool is_remirroring) {
   const Time now = context_.GetTime();
   Command& command = commands_.at(disk);
-  if (command.expiry_time == Time::min() || catching_up_disks_.contains(disk)) {
+  if (command.expiry_time == Time::min() || is_remirroring || catching_up_disks_.contains(disk)) {
     // An attempt before the slots have moved, and one after, may each wait for a lease.
     command.stall_time = now + kStallTimeout + 2 * context_.node.GetTiming().read_lease;
   }

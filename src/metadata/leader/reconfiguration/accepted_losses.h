@@ -22,7 +22,7 @@ class AcceptedLosses {
   // Returns Unavailable while an outage is so recent that it may be a pause or a restart.
   Status CheckOutageTimes(DiskId disk) const;
   // Keeps the command of `disk` in effect until its next poll. Returns whether it had expired.
-  bool RenewCommand(DiskId disk);
+  bool RenewCommand(DiskId disk, bool is_remirroring);
   // Ends the command of `disk`, if there is one, with `message` as its error.
   void FailCommand(DiskId disk, const std::string& message);
   const Status& GetFailure(DiskId disk) const { return commands_.at(disk).failure; }
@@ -30,7 +30,7 @@ class AcceptedLosses {
   // still run, and CheckRefusals then returns `message`.
   void RefuseSegment(SegmentId id, const std::string& message);
   Status CheckRefusals(DiskId disk) const;
-  // The command has been in effect for long, and not because replicas of `disk` are catching up.
+  // The command has been in effect for long, and not because replicas of `disk` are being copied.
   bool IsStalled(DiskId disk) const;
   void BeginCatchUp(DiskId disk) { catching_up_disks_.insert(disk); }
   void EndCatchUp(DiskId disk) { catching_up_disks_.erase(catching_up_disks_.find(disk)); }
