@@ -108,7 +108,7 @@ StatusOr<SegmentMapping> CreateSegment(const std::string& name, size_t segment_s
   if (id < 0) return MakeFileError("create", description);
   SegmentMapping mapping = AttachSegment(id, 0);
   if (mapping == nullptr) {
-    const Status error = MakeFileError("attach", description);
+    Status error = MakeFileError("attach", description);
     // It is empty, and without its name it would occupy a key for good.
     shmctl(id, IPC_RMID, nullptr);
     return error;
