@@ -22,6 +22,8 @@ class Segment {
   // again in `head_layer` once the segment is handed over.
   void SetGeneration(Generation generation, Layer head_layer);
   bool IsOwned() const { return write_set_.IsOwned(); }
+  // This gateway owns the segment, and has an acknowledged write in the present generation.
+  bool HasWrittenInGeneration() const { return IsOwned() && write_set_.GetWatermark() != 0; }
   // Adds the segment to `owned` if this client has owned it; with its write set while it is active.
   void ReportOwnership(pb::OwnedSegments& owned);
   Time GetHandoverTime() const { return write_set_.GetHandoverTime(); }

@@ -64,5 +64,16 @@ TEST_F(RepeatedTrimTest, ReplacesAWriteThatOnlyTheAbsentReplicaHas) {
   ExpectTrimToSurvive(0);
 }
 
+// A segment's first trim in a generation is sent in any case, so here a write precedes it.
+TEST_F(RepeatedTrimTest, HasTwoCopiesAfterAWriteOfTheNewOwner) {
+  GetGateway(0).SetProvesExits(true);
+  ASSERT_OK(RunRequest(kTrim));
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  network_.ResetConnections(GetGateway(0).GetName());
+  RestartWithoutRightServer();
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize}));
+  ExpectTrimToSurvive(0);
+}
+
 }  // namespace
 }  // namespace petal

@@ -66,6 +66,16 @@ bool TrimStage::HasSecondCopyOfHoles(const Request& request) const {
   return has_second_copy;
 }
 
+// Another gateway learns of this owner's writes only from SegmentConfig::base, and needs that to
+// refuse a proxy's abandoned write. A segment's first trim in a generation is therefore sent.
+bool TrimStage::HasWrittenAllSegments(const Request& request) const {
+  bool has_written = true;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange /*blocks*/) {
+    has_written &= segments_[segment].HasWrittenInGeneration();
+  });
+  return has_written;
+}
+
 void TrimStage::IssueHoleQuery(Request& request) {
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
     ++request.pending_part_count;
@@ -79,7 +89,8 @@ void TrimStage::IssueHoleQuery(Request& request) {
 
 void TrimStage::FinishHoleQuery(Request& request) {
   if (!request.status.ok()) return stages_.ordering.Finish(request);
-  if (request.covers_data || request.ownership_period != stages_.replication.GetOwnershipPeriod())
+  if (request.covers_data || !HasWrittenAllSegments(request) ||
+      request.ownership_period != stages_.replication.GetOwnershipPeriod())
     return stages_.space.ClaimSpace(request);
   MarkCovered("client.skip_zero_of_hole");
   stages_.ordering.Finish(request);

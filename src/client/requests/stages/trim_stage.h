@@ -15,6 +15,7 @@ class TrimStage : Stage {
  private:
   bool NeedsHoleQuery(const Request& request) const;
   bool HasSecondCopyOfHoles(const Request& request) const;
+  bool HasWrittenAllSegments(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
   void FindWhiteouts(Request& request);
