@@ -21,7 +21,7 @@ A restarted gateway takes its predecessor for [another gateway](gateway3-2-reade
 | Beyond 16,384 ranges, the gateway omitted a write that its rounded ranges covered, but a rewritten file did not say how to round. | The file has the alignment, so loading it repeats the same steps. |
 
 **Open.** That tester also found that `blockdev-del` during a disconnection sends no `NBD_CMD_DISC`. The next `blockdev-add` then keeps the record, and gets `EIO` where others have written. 0.6.0 does not have that.
-The gateway sees the same process and the same negotiation as in a reconnection, which may repeat an abandoned write, so it must refuse both. `status` reports it, and a further `blockdev-del` ends it.
+The gateway sees the same process and the same negotiation as in a reconnection, which may repeat an abandoned write, so it must refuse both. `status` reports it. Since [clients5-2](clients5-2-second-node-erases-record.md), only the end of the process ends it.
 The expected failure is `test_storage_daemon_writes_after_it_has_opened_the_disk_again[True]`.
 
 **Cost.** While such a process runs, another client's write of new bytes costs one `write` call, and each heartbeat visits the disk's segments. A record takes up to 2 MiB in `runtime_directory`.

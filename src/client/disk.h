@@ -29,6 +29,9 @@ struct SegmentHistory {
   uint32_t foreign_write_generation = UINT32_MAX;
   // From now on, none of them writes it in a generation up to this one.
   uint32_t settled_generation = 0;
+  // No gateway, including this one, has written it in a generation strictly between these two.
+  uint32_t last_write_generation = 0;
+  uint32_t present_generation = 0;
 };
 
 inline Status MakeTakeoverError() {

@@ -162,14 +162,20 @@ void DiskSession::UpdateExclusiveGeneration(Generation skipped_count) {
 
 SegmentHistory DiskSession::GetSegmentHistory(uint32_t index) const {
   const Segment& segment = segments_[index];
-  // The generation of the last write before the segment's present generation.
-  const Generation base_generation = segment.GetView().config.base.generation;
+  const SegmentConfig& config = segment.GetView().config;
+  const Generation base_generation = config.base.generation;
   const bool is_exclusive =
       (generation_ != 0 || !may_have_been_shared_) && segment.GetExclusiveTime() != Time::max();
   SegmentHistory history{.settled_generation = is_exclusive ? view_.generation() : base_generation};
+  // A recovery that has lost the last write's version sets the base to the start of a later
+  // generation. A write in that generation raises the base at the next seal.
+  const bool is_base_unknown = base_generation != 0 && config.base.sequence == 0;
+  history.last_write_generation = base_generation - (is_base_unknown ? 1 : 0);
+  history.present_generation = config.generation;
   if (generation_ != 0 && generation_ == view_.generation()) {
     history.foreign_write_generation =
-        segment.IsOwned() ? std::min(foreign_generation_, base_generation) : foreign_generation_;
+        segment.IsOwned() ? std::min(foreign_generation_, history.last_write_generation)
+                          : foreign_generation_;
   }
   return history;
 }
@@ -255,6 +261,8 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
       view.owner_instance() == 0 && (awaits_first_owner_ || !is_still_attached(0));
   if (!is_still_attached(0)) {
     detached_generation_ = generation_;
+    // An attachment can return after another process has served it under this gateway's name.
+    if (HasExport(0)) foreign_generation_ = view.generation() - (is_owner ? 1 : 0);
     for (Request* request : std::exchange(deferred_, {})) {
       pipeline_.Fail(*request, MakeDetachedError());
     }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/connected_client.h"
+#include "gateway/nbd/proxy_registry.h"
 #include "runtime/files.h"
 
 namespace petal {
@@ -32,11 +33,11 @@ std::filesystem::path ClientRecords::GetPath(const std::string& attachment,
 
 void ClientRecords::AddClient(const std::string& attachment,
                               const pb::ConnectedClient& client) const {
-  const std::optional<ProcessInfo> process = InspectProcess(client.pid());
+  const StatusOr<ProcessInfo> process = InspectProcess(client.pid());
   // A TCP connection that has been reset has no host.
-  if (process ? !process->IsQemu() : !client.has_host() && !client.has_uid()) return;
+  if (process.ok() ? !process->IsQemu() : !client.has_host() && !client.has_uid()) return;
   const Status status =
-      WriteRecord(GetPath(attachment, client), process ? process->start_time : "");
+      WriteRecord(GetPath(attachment, client), process.ok() ? process->start_time : "");
   if (!status.ok()) spdlog::warn("{}", GetMessage(status));
 }
 
@@ -57,9 +58,13 @@ std::vector<pb::ConnectedClient> ClientRecords::ListClients(const std::string& a
   return clients;
 }
 
-void ClientRecords::RemoveAttachment(const std::string& attachment) const {
+bool ClientRecords::RemoveAttachment(const std::string& attachment) const {
+  ProxyRegistry proxies(GetProxyDirectory(attachment), /*disk=*/{});
+  proxies.RemoveExitedProcesses();
+  if (!proxies.IsEmpty()) return false;
   std::error_code error;
   std::filesystem::remove_all(directory_ / attachment, error);
+  return true;
 }
 
 std::vector<std::string> ClientRecords::ListAttachments() const {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 
+#include "base/status.h"
 #include "protocol/map.pb.h"
 #include "runtime/uring/file_descriptor.h"
 
@@ -27,8 +27,9 @@ struct ProcessInfo {
   bool has_exited = false;
 };
 
-// Returns nothing if /proc lacks the process. A peer outside this PID namespace has the pid 0.
-std::optional<ProcessInfo> InspectProcess(uint32_t pid);
+// Fails if /proc lacks the process; a peer outside this PID namespace has the pid 0. Fails with
+// ResourceExhausted if a lack of file descriptors or memory prevents the lookup.
+StatusOr<ProcessInfo> InspectProcess(uint32_t pid);
 
 // Process ids are reused, so it also compares `start_time`, unless that is empty.
 bool HasProcessExited(uint32_t pid, const std::string& start_time);

@@ -135,15 +135,20 @@ void EndpointSet::ResumeRestoredRequests() {
 }
 
 void EndpointSet::Update(Client& client) {
-  std::erase_if(endpoints_, [&](const auto& entry) {
+  const size_t removed_count = std::erase_if(endpoints_, [&](const auto& entry) {
     Endpoint& endpoint = *entry.second;
     if (client.FindDisk(entry.first) == endpoint.disk) return false;
     if (HasOwnSocket(endpoint.attachment)) sockets_.RemoveSocket(endpoint.attachment);
-    client_records_.RemoveAttachment(endpoint.GetQualifiedName());
+    ended_attachments_.insert(endpoint.GetQualifiedName());
     endpoint.Close();
     vhost_user_server_.CloseConnections(entry.first);
     return true;
   });
+  if (removed_count != 0) {
+    std::erase_if(ended_attachments_, [this](const std::string& attachment) {
+      return client_records_.RemoveAttachment(attachment);
+    });
+  }
   AddEndpoints(client);
   OpenSockets();
   vhost_user_server_.ReportSizes();
@@ -169,6 +174,7 @@ void EndpointSet::AddEndpoints(Client& client) {
     endpoint->attachment = client.GetAttachment(name);
     endpoint->client = &client;
     endpoint->disk = client.FindDisk(name);
+    ended_attachments_.erase(endpoint->GetQualifiedName());
     if (endpoint->disk->IsReadOnly()) continue;
     endpoint->proxies = std::make_shared<ProxyRegistry>(
         client_records_.GetProxyDirectory(endpoint->GetQualifiedName()), endpoint->disk);

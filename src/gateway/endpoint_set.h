@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,8 @@ class EndpointSet {
   const std::string nbd_address_;
   const bool uses_tls_;
   const ClientRecords client_records_;
+  // By qualified name: those whose files `client_records_` has kept. Each detach retries them.
+  std::set<std::string> ended_attachments_;
   // By disk name.
   std::map<std::string, std::shared_ptr<Endpoint>> endpoints_;
   Timer retry_timer_{loop_};

@@ -135,10 +135,10 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
       FileDescriptor socket = files.TakeFile(connection.stream().socket_file());
       RecordConnection(socket);
       const std::string& name = connection.disk_name();
-      server_.RestoreConnection(
+      PETAL_RETURN_IF_ERROR(server_.RestoreConnection(
           network_.RestoreStream(std::move(socket),
                                  DecodeStreamState(*connection.mutable_stream())),
-          connection, name.empty() ? nullptr : endpoints_->GetDirectory(name));
+          connection, name.empty() ? nullptr : endpoints_->GetDirectory(name)));
     }
     return absl::OkStatus();
   }

@@ -4,18 +4,24 @@ writes replace no other client's write, whatever happens to their connection."""
 import contextlib
 import json
 import os
+import resource
 import signal
 import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
 
 import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import MIB, run_checked, run_process, wait_until
+from local_cluster import MIB, PETAL_BINARY, LocalCluster, run_checked, run_process, wait_until
 from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK
 from test_device_changes import list_problem_kinds
+from test_duplicate_nodes import copy_node, run_copy
 from test_metadata_recovery import METADATA_NODES, destroy_metadata, get_recover_arguments
 from test_problems import wait_for_problem
 from test_proxied_connections import run_reconnecting_qemu_nbd
@@ -61,6 +67,14 @@ def restart_gateway(cluster):
 def resize_and_hand_over(cluster):
     resize_disk(cluster)
     hand_over_gateway(cluster)
+
+
+def recover_metadata(cluster: LocalCluster) -> None:
+    destroy_metadata(cluster, METADATA_NODES)
+    cluster.run(*get_recover_arguments(cluster))
+    for node in METADATA_NODES:
+        cluster.manage("start-node", node)
+    cluster.wait_until_healthy()
 
 
 @contextlib.contextmanager
@@ -110,14 +124,77 @@ def test_idle_proxy_writes_after_restarts(new_cluster, uri):
 def test_proxy_writes_after_a_metadata_recovery(new_cluster, uri, restarts_gateway):
     with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
         write_all_segments(proxy_uri)
-        destroy_metadata(new_cluster, METADATA_NODES)
-        new_cluster.run(*get_recover_arguments(new_cluster))
-        for node in METADATA_NODES:
-            new_cluster.manage("start-node", node)
-        new_cluster.wait_until_healthy()
+        recover_metadata(new_cluster)
         if restarts_gateway:
             restart_gateway(new_cluster)
         write_all_segments(proxy_uri)
+
+
+def wait_for_heartbeats(cluster: LocalCluster) -> None:
+    """A resize returns after a heartbeat of each gateway that has applied all earlier views."""
+    cluster.run("disk", "resize", "disk", "--size", 2 * DISK_SIZE)
+
+
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_proxy_writes_after_a_reader_and_a_metadata_recovery(
+        new_cluster: LocalCluster, uri: str, restarts_gateway: bool) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
+        write_all_segments(proxy_uri)
+        run_checked("nbdcopy", "--no-extents", attach_second_gateway(new_cluster), "null:")
+        wait_for_heartbeats(new_cluster)
+        recover_metadata(new_cluster)
+        if restarts_gateway:
+            restart_gateway(new_cluster)
+        write_all_segments(proxy_uri)
+
+
+@pytest.mark.parametrize("has_later_owners", [False, True])
+def test_repeated_write_replaces_no_write_from_before_a_metadata_recovery(
+        new_cluster: LocalCluster, uri: str, has_later_owners: bool) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with delay_write(proxy, proxy_uri):
+            writer_uri = attach_second_gateway(new_cluster)
+            with connect_nbd(writer_uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            if has_later_owners:
+                read_first_block(uri)
+                read_first_block(writer_uri)
+            wait_for_heartbeats(new_cluster)
+            recover_metadata(new_cluster)
+        assert read_first_block(uri) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_record_outlasts_a_copy_of_its_gateway(new_cluster: LocalCluster, uri: str, tmp_path: Path,
+                                               restarts_gateway: bool) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        copy_node(new_cluster, "gateway-0", tmp_path / "copy", "sockets", "clients")
+        with delay_write(proxy, proxy_uri):
+            with contextlib.ExitStack() as stack:
+                new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+                try:
+                    wait_for_log = stack.enter_context(
+                        run_copy(new_cluster, "gateway-0", tmp_path / "copy"))
+                    wait_for_log("attached disk")
+                    with connect_nbd(new_cluster.attach_disk("disk")) as handle:
+                        handle.pwrite(NEW_BLOCK, 0)
+                finally:
+                    new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGCONT)
+                wait_until(lambda: not get_socket_path(uri).exists(), "gateway-0 is displaced")
+            if restarts_gateway:
+                restart_gateway(new_cluster)
+            wait_until(get_socket_path(uri).exists, "gateway-0 serves the disk again")
+        assert read_first_block(uri) == NEW_BLOCK
+
+
+def test_detach_removes_the_records_of_exited_proxies(new_cluster: LocalCluster, uri: str) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri):
+        [directory] = new_cluster.directory.glob("gateway-0/**/proxies")
+        new_cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+        new_cluster.attach_disk("disk")
+        assert any(directory.iterdir())
+    new_cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    wait_until(lambda: not directory.parent.exists(), "the attachment's files are removed")
 
 
 @pytest.mark.parametrize("uses_second_gateway", [False, True])
@@ -180,6 +257,31 @@ def test_proxy_cannot_open_the_disk_without_a_record_file(new_cluster, uri):
     write_all_segments(uri)
 
 
+@pytest.mark.skipif(b"__asan_init" in PETAL_BINARY.read_bytes(), reason="UBSan needs descriptors")
+def test_proxy_that_takes_the_last_descriptor_replaces_no_later_write(
+        new_cluster: LocalCluster, uri: str) -> None:
+    pid = new_cluster.get_pid("gateway-0")
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+
+    def leave_one_descriptor() -> None:
+        used_numbers = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
+        first_free_number = min(set(range(len(used_numbers) + 1)) - used_numbers)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (first_free_number + 1, limits[1]))
+
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with delay_write(proxy, proxy_uri):
+            with connect_nbd(uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            resize_disk(new_cluster)
+            leave_one_descriptor()
+            try:
+                proxy.send_signal(signal.SIGCONT)
+                time.sleep(1)
+            finally:
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        assert read_first_block(uri) == NEW_BLOCK
+
+
 def test_rounded_record_protects_a_later_write(new_cluster, uri):
     with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
         with connect_raw(uri) as writer:
@@ -224,38 +326,127 @@ def check_write_succeeds(cluster, uri):
             check_promise(False, "a write from before the proxy opened the disk refuses its write")
 
 
+class StorageDaemon:
+    """A qemu-storage-daemon whose block nodes open the disk at `disk_uri`."""
+
+    def __init__(self, process: subprocess.Popen[str], socket_path: Path, disk_uri: str) -> None:
+        self.process = process
+        self._socket_path = socket_path
+        self._disk_uri = disk_uri
+        self.execute_command("qmp_capabilities", {})
+
+    def execute_command(self, command: str, arguments: dict[str, Any]) -> None:
+        assert self.process.stdout is not None
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self.process.stdin,
+              flush=True)
+        while "return" not in (reply := json.loads(self.process.stdout.readline())):
+            assert "error" not in reply
+
+    def add_node(self, name: str, reconnect_delay: int = 630) -> None:
+        self.execute_command("blockdev-add", {
+            "driver": "nbd", "node-name": name, "export": "disk",
+            "reconnect-delay": reconnect_delay,
+            "server": {"type": "unix", "path": str(get_socket_path(self._disk_uri))}})
+
+    def delete_node(self, name: str) -> None:
+        self.execute_command("blockdev-del", {"node-name": name})
+
+    def export_node(self, name: str) -> str:
+        self.execute_command("block-export-add",
+                             {"type": "nbd", "id": name, "node-name": name, "writable": True})
+        return f"nbd+unix:///{name}?socket={self._socket_path}"
+
+
+@contextlib.contextmanager
+def run_storage_daemon(cluster: LocalCluster, uri: str) -> Iterator[StorageDaemon]:
+    socket_path = cluster.directory / "daemon.sock"
+    with subprocess.Popen(
+            ["qemu-storage-daemon", "--chardev", "stdio,id=qmp", "--monitor", "chardev=qmp",
+             "--nbd-server", f"addr.type=unix,addr.path={socket_path}"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield StorageDaemon(process, socket_path, uri)
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize("loses_connection", [False, pytest.param(True, marks=mark_known_bug(
     "without NBD_CMD_DISC, the gateway cannot tell a new block device from a reconnection"))])
 def test_storage_daemon_writes_after_it_has_opened_the_disk_again(new_cluster, uri,
                                                                   loses_connection):
-    socket_path = new_cluster.directory / "daemon.sock"
-    with subprocess.Popen(
-            ["qemu-storage-daemon", "--chardev", "stdio,id=qmp", "--monitor", "chardev=qmp",
-             "--nbd-server", f"addr.type=unix,addr.path={socket_path}"],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as daemon:
-        def execute_command(command, arguments):
-            print(json.dumps({"execute": command, "arguments": arguments}), file=daemon.stdin,
-                  flush=True)
-            while "return" not in (reply := json.loads(daemon.stdout.readline())):
-                assert "error" not in reply
+    with run_storage_daemon(new_cluster, uri) as daemon:
+        daemon.add_node("disk", reconnect_delay=0)
+        if loses_connection:
+            new_cluster.stop_node("gateway-0")
+        daemon.delete_node("disk")
+        if loses_connection:
+            new_cluster.manage("start-node", "gateway-0")
+        write_all_segments(uri)
+        daemon.add_node("disk")
+        check_write_succeeds(new_cluster, daemon.export_node("disk"))
 
-        node = {"driver": "nbd", "node-name": "disk", "export": "disk",
-                "server": {"type": "unix", "path": str(get_socket_path(uri))}}
-        try:
-            execute_command("qmp_capabilities", {})
-            execute_command("blockdev-add", node)
-            if loses_connection:
-                new_cluster.stop_node("gateway-0")
-            execute_command("blockdev-del", {"node-name": "disk"})
-            if loses_connection:
-                new_cluster.manage("start-node", "gateway-0")
-            write_all_segments(uri)
-            execute_command("blockdev-add", node)
-            execute_command("block-export-add",
-                            {"type": "nbd", "id": "disk", "node-name": "disk", "writable": True})
-            check_write_succeeds(new_cluster, f"nbd+unix:///disk?socket={socket_path}")
-        finally:
-            daemon.kill()
+
+@pytest.mark.parametrize("interrupt", [hand_over_gateway, pytest.param(
+    restart_gateway, marks=mark_known_bug(
+        "the gateway cannot tell a reconnection from a second block node"))])
+def test_storage_daemon_writes_after_it_has_closed_all_its_nodes(
+        new_cluster: LocalCluster, uri: str, interrupt: Callable[[LocalCluster], None]) -> None:
+    names = ("first", "second")
+    with run_storage_daemon(new_cluster, uri) as daemon:
+        for name in names:
+            daemon.add_node(name)
+        interrupt(new_cluster)
+        for name in names:
+            # Without a connection, the node would send no NBD_CMD_DISC.
+            read_first_block(daemon.export_node(name))
+        daemon.execute_command("nbd-server-stop", {})
+        for name in names:
+            daemon.delete_node(name)
+        write_all_segments(uri)
+        daemon.execute_command("nbd-server-start", {"addr": {
+            "type": "unix", "data": {"path": str(new_cluster.directory / "daemon.sock")}}})
+        daemon.add_node("disk")
+        check_write_succeeds(new_cluster, daemon.export_node("disk"))
+
+
+@pytest.mark.parametrize("hands_over", [False, True])
+@pytest.mark.parametrize("interrupt", [resize_disk, restart_gateway])
+def test_record_outlasts_a_second_node_of_its_proxy(
+        new_cluster: LocalCluster, uri: str, interrupt: Callable[[LocalCluster], None],
+        hands_over: bool) -> None:
+    with run_storage_daemon(new_cluster, uri) as daemon:
+        daemon.add_node("first")
+        proxy_uri = daemon.export_node("first")
+        # The first node reconnects only at its next request.
+        interrupt(new_cluster)
+        daemon.add_node("second")
+        if hands_over:
+            hand_over_gateway(new_cluster)
+        daemon.delete_node("second")
+        with delay_write(daemon.process, proxy_uri), connect_nbd(uri) as handle:
+            handle.pwrite(NEW_BLOCK, 0)
+        assert read_first_block(uri) == NEW_BLOCK
+
+
+@mark_known_bug("the recovery has lost the evidence that the other gateway has only read")
+def test_proxy_writes_after_a_recovery_and_a_reader_that_its_gateway_has_missed(
+        new_cluster: LocalCluster, uri: str) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
+        write_all_segments(proxy_uri)
+        reader_uri = attach_second_gateway(new_cluster)
+        # A periodic backup of the metadata can preserve the evidence in one attempt.
+        for _ in range(5):
+            new_cluster.stop_node("gateway-0")
+            # The second reader has a later generation than the one that follows the proxy's.
+            run_checked("nbdcopy", "--no-extents", reader_uri, "null:")
+            new_cluster.stop_node("gateway-1")
+            new_cluster.manage("start-node", "gateway-1")
+            run_checked("nbdcopy", "--no-extents", reader_uri, "null:")
+            destroy_metadata(new_cluster, METADATA_NODES)
+            new_cluster.run(*get_recover_arguments(new_cluster))
+            new_cluster.manage("up")
+            new_cluster.wait_until_healthy()
+            check_write_succeeds(new_cluster, proxy_uri)
 
 
 @mark_known_bug("the gateway cannot tell whether the owner has written since the proxy's open")
@@ -276,3 +467,24 @@ def test_write_that_qemu_nbd_delays_follows_no_later_read(new_cluster, uri):
         with delay_write(proxy, proxy_uri):
             content = read_first_block(uri)
         check_promise(read_first_block(uri) == content, "the abandoned write has followed a read")
+
+
+@mark_known_bug("QEMU repeats its own writes in another order, which the gateway cannot detect")
+def test_write_that_qemu_nbd_repeats_follows_no_later_write_of_that_proxy(
+        new_cluster: LocalCluster, uri: str) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
+        # Nothing shows that the proxy has forwarded both writes, so each attempt waits longer.
+        for attempt in range(1, 9):
+            delay_seconds = attempt / 4
+            with connect_raw(proxy_uri) as first, connect_raw(proxy_uri) as second:
+                new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+                first.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+                time.sleep(delay_seconds)
+                first.close()
+                second.sendall(encode_request(WRITE, 0, NEW_BLOCK))
+                time.sleep(delay_seconds)
+                restart_gateway(new_cluster)
+                assert receive_bytes(second, len(SUCCESS_REPLY)) == SUCCESS_REPLY
+            time.sleep(delay_seconds)
+            check_promise(read_first_block(proxy_uri) == NEW_BLOCK,
+                          "the abandoned write has replaced the acknowledged one")

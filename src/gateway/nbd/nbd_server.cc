@@ -56,6 +56,8 @@ class NbdServer::Connection final : public StreamHandler {
     pb::SavedNbdConnection& saved = *gateway.add_nbd_connections();
     if (transmission_) {
       saved.set_disk_name(export_->first);
+      if (proxy_process_)
+        saved.set_max_proxy_node_count(proxies_.registry->GetMaxNodeCount(*proxy_process_));
       transmission_->SaveState(*saved.mutable_transmission(), stream->GetHandlerInput());
     } else {
       negotiation_->SaveState(*saved.mutable_negotiation());
@@ -69,18 +71,23 @@ class NbdServer::Connection final : public StreamHandler {
     EncodeStreamState(*std::move(stream), files, *saved.mutable_stream());
   }
 
-  void RestoreState(const pb::SavedNbdConnection& saved) {
+  Status RestoreState(const pb::SavedNbdConnection& saved) {
     if (saved.has_negotiation()) {
       CreateNegotiation(saved.negotiation().has_start_time()
                             ? RestoreTime(saved.negotiation().start_time())
                             : server_.loop_.GetTime());
-      return negotiation_->RestoreState(saved.negotiation());
+      negotiation_->RestoreState(saved.negotiation());
+      return absl::OkStatus();
     }
     const pb::SavedNbdTransmission& state = saved.transmission();
-    StartTransmission(own_directory_->FindDisk(saved.disk_name()),
-                      {state.has_structured_replies(), state.has_allocation_context(),
-                       state.export_size(), state.bitmap_layer(), state.is_direct()});
+    const Status status = StartTransmission(
+        own_directory_->FindDisk(saved.disk_name()),
+        {state.has_structured_replies(), state.has_allocation_context(), state.export_size(),
+         state.bitmap_layer(), state.is_direct()},
+        saved.has_max_proxy_node_count() ? std::optional(saved.max_proxy_node_count())
+                                         : std::nullopt);
     transmission_->RestoreState(state);
+    return status;
   }
 
   void ResumeRestoredRequests() {
@@ -155,7 +162,14 @@ class NbdServer::Connection final : public StreamHandler {
         PollOwnership();
         break;
       case NbdNegotiation::State::kSucceeded:
-        StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
+        if (const Status status =
+                StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
+            !status.ok()) {
+          spdlog::warn("closing an NBD connection, whose process is unknown: {}",
+                       GetMessage(status));
+          Close();
+          break;
+        }
         ReportClient(/*is_connected=*/true);
         // Without a file, the next gateway process would admit this proxy's abandoned writes.
         if (proxies_.record != nullptr && !proxies_.record->Save()) {
@@ -228,18 +242,22 @@ class NbdServer::Connection final : public StreamHandler {
     poll_timer_.Start(kOwnershipPollInterval, [this] { stream_->SetReadingPaused(false); });
   }
 
-  void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
+  // Fails if the peer may be a reconnecting proxy, and cannot be identified. The connection must
+  // then consume no request, because it would bypass the ProxyRecord.
+  Status StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features,
+                           std::optional<uint64_t> max_proxy_node_count = std::nullopt) {
     timer_.Cancel();
     poll_timer_.Cancel();
     if (GetSocket() != nullptr) client_ = DescribeClient(*GetSocket());
-    const std::optional<ProcessInfo> process = InspectProcess(client_.pid());
+    const StatusOr<ProcessInfo> process = InspectProcess(client_.pid());
     if (server_.find_proxy_registry_)
       proxies_.registry = server_.find_proxy_registry_(disk->GetName());
-    if (proxies_.registry != nullptr && !features.is_direct && process && process->IsQemuProxy()) {
+    const bool may_need_record = proxies_.registry != nullptr && !features.is_direct;
+    if (may_need_record && process.ok() && process->IsQemuProxy()) {
       proxy_process_ = {client_.pid(), process->start_time};
-      proxies_.record = proxies_.registry->AddConnection(*proxy_process_);
+      proxies_.record = proxies_.registry->AddConnection(*proxy_process_, max_proxy_node_count);
     }
-    features.repeats_requests = process && process->IsQemu() && !proxy_process_;
+    features.repeats_requests = process.ok() && process->IsQemu() && !proxy_process_;
     if (server_.wrap_stream_) {
       stream_ = server_.wrap_stream_(std::move(stream_));
       stream_->SetHandler(this);
@@ -249,6 +267,8 @@ class NbdServer::Connection final : public StreamHandler {
     transmission_.emplace(*stream_, std::move(disk), features, server_.resources_,
                           export_->second.usage, proxies_, [this] { Close(); });
     negotiation_.reset();
+    return may_need_record && absl::IsResourceExhausted(process.status()) ? process.status()
+                                                                          : absl::OkStatus();
   }
 
   void Remove() {
@@ -349,10 +369,11 @@ void NbdServer::SaveConnections(SavedFiles& files, pb::SavedGateway& saved) {
   }
 }
 
-void NbdServer::RestoreConnection(std::unique_ptr<Stream> stream,
-                                  const pb::SavedNbdConnection& saved,
-                                  std::shared_ptr<DiskDirectory> directory) {
-  connections_.emplace_back(*this, std::move(stream), std::move(directory)).RestoreState(saved);
+Status NbdServer::RestoreConnection(std::unique_ptr<Stream> stream,
+                                    const pb::SavedNbdConnection& saved,
+                                    std::shared_ptr<DiskDirectory> directory) {
+  return connections_.emplace_back(*this, std::move(stream), std::move(directory))
+      .RestoreState(saved);
 }
 
 void NbdServer::ResumeRestoredRequests() {

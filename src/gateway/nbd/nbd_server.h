@@ -88,8 +88,8 @@ class NbdServer {
   // is null if `saved` names none.
   bool HasTransientConnections() const;
   void SaveConnections(SavedFiles& files, pb::SavedGateway& saved);
-  void RestoreConnection(std::unique_ptr<Stream> stream, const pb::SavedNbdConnection& saved,
-                         std::shared_ptr<DiskDirectory> directory);
+  Status RestoreConnection(std::unique_ptr<Stream> stream, const pb::SavedNbdConnection& saved,
+                           std::shared_ptr<DiskDirectory> directory);
   void ResumeRestoredRequests();
 
   // Returns the sockets of the disk's open connections.

@@ -56,11 +56,15 @@ void ProxyRecord::AddForeignWrite(uint64_t offset, uint64_t length) {
 
 bool ProxyRecord::VerifySegment(uint32_t segment, const SegmentHistory& history) {
   const uint32_t verified_generation = verified_generations_[segment];
-  if (history.foreign_write_generation > verified_generation) return false;
+  const bool is_verified = history.foreign_write_generation <= verified_generation;
+  uint32_t generation = is_verified ? history.settled_generation : 0;
+  // Also while another gateway owns the disk, because a metadata recovery can lose the base.
+  if (history.last_write_generation <= verified_generation && history.present_generation != 0)
+    generation = std::max(generation, history.present_generation - 1);
   // A file without this entry only refuses more.
-  if (history.settled_generation > verified_generation)
-    AddEntry({Entry::Kind::kVerifiedGeneration, segment, history.settled_generation});
-  return true;
+  if (generation > verified_generation)
+    AddEntry({Entry::Kind::kVerifiedGeneration, segment, generation});
+  return is_verified;
 }
 
 void ProxyRecord::RecordRefusal() {

@@ -19,13 +19,15 @@ ProxyRegistry::ProxyRegistry(std::filesystem::path directory, std::weak_ptr<cons
     if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &pid)) continue;
     auto record = std::make_shared<ProxyRecord>(file.path());
     record->Load();
-    proxies_[{pid, fields[1]}].record = std::move(record);
+    proxies_[{pid, fields[1]}] = {.record = std::move(record), .max_node_count = 1};
   }
 }
 
-std::shared_ptr<ProxyRecord> ProxyRegistry::AddConnection(const ProcessKey& process) {
+std::shared_ptr<ProxyRecord> ProxyRegistry::AddConnection(const ProcessKey& process,
+                                                          std::optional<uint64_t> max_node_count) {
   Proxy& proxy = proxies_[process];
   ++proxy.connection_count;
+  proxy.max_node_count = max_node_count.value_or(proxy.max_node_count + 1);
   if (proxy.record != nullptr) return proxy.record;
   proxy.record = std::make_shared<ProxyRecord>(directory_ /
                                                fmt::format("{}-{}", process.first, process.second));
@@ -39,8 +41,10 @@ std::shared_ptr<ProxyRecord> ProxyRegistry::AddConnection(const ProcessKey& proc
 
 void ProxyRegistry::RemoveConnection(const ProcessKey& process, bool has_sent_disconnect) {
   const auto entry = proxies_.find(process);
-  if (--entry->second.connection_count != 0 || !has_sent_disconnect) return;
-  entry->second.record->RemoveFile();
+  Proxy& proxy = entry->second;
+  if (has_sent_disconnect) --proxy.max_node_count;
+  if (--proxy.connection_count != 0 || proxy.max_node_count != 0) return;
+  proxy.record->RemoveFile();
   proxies_.erase(entry);
 }
 

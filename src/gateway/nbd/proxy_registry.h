@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -11,7 +12,9 @@
 namespace petal {
 
 // The ProxyRecords of one attachment, by process. A proxy repeats its writes on its next
-// connection, so a record lasts until its process exits, or disconnects with NBD_CMD_DISC.
+// connection, so a record lasts until its process exits, or has ended *every* connection with
+// NBD_CMD_DISC. A later connection does not replace one that ended otherwise: it may belong to
+// another block node of that process.
 class ProxyRegistry {
  public:
   // A pid, and the ProcessInfo::start_time.
@@ -20,9 +23,16 @@ class ProxyRegistry {
   // Loads the records that earlier gateway processes have left in `directory`.
   ProxyRegistry(std::filesystem::path directory, std::weak_ptr<const Disk> disk);
 
-  // Returns the record of `process`, which may be new and unsaved. It changes no file.
-  std::shared_ptr<ProxyRecord> AddConnection(const ProcessKey& process);
+  // Returns the record of `process`, which may be new and unsaved. It changes no file. For a
+  // connection from a handover, `max_node_count` is the predecessor's GetMaxNodeCount.
+  std::shared_ptr<ProxyRecord> AddConnection(const ProcessKey& process,
+                                             std::optional<uint64_t> max_node_count);
   void RemoveConnection(const ProcessKey& process, bool has_sent_disconnect);
+  uint64_t GetMaxNodeCount(const ProcessKey& process) const {
+    return proxies_.at(process).max_node_count;
+  }
+  bool IsEmpty() const { return proxies_.empty(); }
+  void RemoveExitedProcesses();
 
   // Call it before any connection's write is submitted. `writer` is its record, or null.
   void RecordWrite(const ProxyRecord* writer, uint64_t offset, uint64_t length);
@@ -39,9 +49,10 @@ class ProxyRegistry {
   struct Proxy {
     std::shared_ptr<ProxyRecord> record;
     size_t connection_count = 0;
+    // Its connections that have not ended with NBD_CMD_DISC, whether open or not. Those of earlier
+    // gateway processes count as one, unless a handover has passed their number.
+    uint64_t max_node_count = 0;
   };
-
-  void RemoveExitedProcesses();
 
   const std::filesystem::path directory_;
   const std::weak_ptr<const Disk> disk_;
