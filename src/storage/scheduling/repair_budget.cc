@@ -173,6 +173,11 @@ uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgenc
   if (const uint64_t window = GetWindow(urgency); window != 0) {
     return std::min(max_record_count, GetWindowTransferSize(window, HasForegroundLoad()));
   }
+  // It yields by having one transfer at a time, and no request waits behind that transfer.
+  if (RestoresSecondCopy(urgency) && !HasForegroundLoad()) {
+    return std::min(max_record_count,
+                    GetWindowTransferSize(window_.GetIdleRecordCount(), /*is_loaded=*/false));
+  }
   return std::min(max_record_count,
                   static_cast<uint64_t>(GetFloorTransferSize(urgency, direction)));
 }

@@ -59,6 +59,29 @@ TEST_F(PagedIndexDamageTest, ErasedDeviceDoesNotStallWrites) {
   EXPECT_EQ(status, absl::OkStatus());
 }
 
+// Each copied batch is new damage, whose futile restoration is more urgent than the copy.
+TEST_F(PagedIndexDamageTest, LostLeavesDoNotSlowTheRemirroringOfAnIdleDevice) {
+  for (uint64_t offset = 0; offset < kLargeDiskSize; offset += kMiB)
+    ASSERT_OK(WriteLargeDisk(offset, kMiB));
+  ASSERT_OK(RestartFirstServer());
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+  for (const blockstore::StoredLeaf& leaf : blockstore::FindStoredLeaves(drive_))
+    blockstore::DestroyLeaf(drive_, leaf);
+  GetStorage(1).Wipe();
+  for (const auto& [source, destination] : {std::pair(0, 1), std::pair(1, 0)})
+    network_.SetLinkLatency(GetStorage(source).GetName(), GetStorage(destination).GetName(), 10ms);
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  // Transfers of the smallest size need 27 s.
+  simulation_.RunFor(6s);
+  const pb::AdminResponse response = cluster_.CallAdmin("show_disk", "name: 'large'").value();
+  for (const pb::SegmentInfo& segment : response.disks(0).segments()) {
+    const auto is_current = [](const auto& replica) { return replica.state() == "current"; };
+    EXPECT_EQ(std::ranges::count_if(segment.replicas(), is_current), 2);
+  }
+  EXPECT_TRUE(HasReached("repair.unrestored"));
+  EXPECT_TRUE(HasReached("blockstore.leaf_lost"));
+}
+
 // A few writes fill a leaf.
 class SparseLeafTest : public PagedIndexDamageTest {
  protected:
