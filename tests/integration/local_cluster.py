@@ -32,6 +32,8 @@ PROGRESS_LINE = (
     r"|(?:(?:Converting|Draining|Removing) [^:\n]+|Waiting): .+\n")
 CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")
 BYPASS_EVENT = re.compile(r"(storage-\d+) is (?:bypassed|down):")
+# A step that the bypass of a running server disturbs this many times fails its test.
+MAX_BYPASS_COUNT = 5
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -254,7 +256,7 @@ class LocalCluster:
             for server in servers:
                 self.manage("start-node", server)
             return False
-        wait_until(try_kill, f"the failure of {servers} precedes every other bypass")
+        assert any(try_kill() for _ in range(MAX_BYPASS_COUNT)), f"others precede {servers}"
 
     def scrub_disk(self, name: str) -> Any:
         """Returns the result of a scrub, which must succeed."""

@@ -12,7 +12,8 @@ from typing import Any
 
 import pytest
 
-from local_cluster import KIB, MIB, PETAL_BINARY, LocalCluster, run_petal, run_process, wait_until
+from local_cluster import (KIB, MAX_BYPASS_COUNT, MIB, PETAL_BINARY, LocalCluster, run_petal,
+                           run_process, wait_until)
 from nbd_io import has_pattern, write_pattern
 from test_program_interface import get_error_code
 from verified_load import DISK_SIZE, VerifiedLoad
@@ -214,7 +215,7 @@ def test_maintenance_postpones_remirroring(new_cluster: LocalCluster, copy_count
     cluster = new_cluster
     with VerifiedLoad([create_cluster(cluster, copy_count, "--expulsion-timeout", "2s")]) as load:
         load.wait_for_progress()
-        wait_until(lambda: try_start_maintenance(cluster), f"{NODE} is in maintenance")
+        assert any(try_start_maintenance(cluster) for _ in range(MAX_BYPASS_COUNT))
         if copy_count == 2:
             command = "server maintenance storage-1 --duration 2h"
             assert get_error_code(cluster, command) == "failed_precondition"

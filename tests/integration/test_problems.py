@@ -8,6 +8,7 @@ from local_cluster import REPOSITORY, wait_until
 from metrics import scrape_node, sum_metric
 from test_devices import set_devices
 from test_scrub import DAMAGED_OFFSETS, create_cluster_with_data, flip_bits
+from test_three_copies import check_unless_bypassed
 
 
 def wait_for_problem(cluster, kind):
@@ -23,7 +24,11 @@ def wait_for_problem(cluster, kind):
 def test_problems_are_named_although_every_replica_is_current(new_cluster):
     cluster = new_cluster
     create_cluster_with_data(cluster)
-    wait_until(lambda: re.match(r"Health +ok\n", cluster.run("status")), "there is no problem")
+
+    def list_causes():
+        has_no_problem = re.match(r"Health +ok\n", cluster.run("status"))
+        return [] if has_no_problem else [set(cluster.list_nodes("storage"))]
+    check_unless_bypassed(cluster, 0, list_causes, "there is no problem")
     damaged_path = cluster.directory / "storage-1/data/device-damaged"
     damaged_path.write_bytes((cluster.directory / "storage-1/data/device-0").read_bytes()[:8192])
     with damaged_path.open("r+b") as file:

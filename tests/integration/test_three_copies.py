@@ -169,9 +169,9 @@ def test_new_cluster_records_the_default(tmp_path: Path) -> None:
 def test_status_tells_two_copies_from_one(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     uri = create_written_disk(cluster, server_count=5)
-    start_epoch = cluster.wait_for_healthy_epoch()
     copy_sets = list_healthy_copy_sets(cluster, "vm")
     for failure_count in (1, 2):
+        start_epoch = get_event_epoch(cluster)
         failed_servers = copy_sets[0][:failure_count]
         cluster.stop_node(failed_servers[-1])
         write_pattern(uri, seed=failure_count + 1)
