@@ -21,11 +21,16 @@ Each seed replays with `petal_simulator --seed N -v` at its commit.
 | 11000773 | `fb2200d0` | one running store has a flattened clone | The test was wrong. Stores at their pending limit delayed the response to `flatten_disk` by 1 s, and the episode crashed a server only then, after the flatten had ended with two copies. It now crashes it at the first fill, without waiting for the response. | test corrected |
 | 11001837 | `fb2200d0` | a write has one copy | The second server's [tunnel to the leader fell silent](bugs/silent-tunnel-hides-server.md), and it tried its working direct path only after 2 s. | fixed |
 | 157 | `fb2200d0` | `server remove` never ends | A server of a full cluster is lost, and another restarts. Eight moves and two third copies stay `syncing`, as in the [second wait on full drives](bugs/removal-waits-on-full-drives.md). Every segment has two current copies. | known issue |
-| 11006807, 11007058, 11011509 | `fb2200d0` | as 11000773 | They pass with its corrected episode. | test corrected |
-| 11000061 | `fb2200d0` | a disk has its snapshot's content | The test is wrong. A rollback crashed after its commit, and its repetition lacked space. The episode then expects the content from before the first one. The seed passes if it expects the snapshot's, but it cannot tell that crash from one before the start. | test not corrected |
-| 11002505 | `fb2200d0` | requests fail after `metadata recover` | The recovery [dropped the attachment](bugs/seed-11002505-delayed-disk-record.md). | known issue |
-| 11007563 | `fb2200d0` | disks stay unavailable after `metadata recover` | Not diagnosed. The recovery gave up two devices, and the episode ran no `disk recover`. | open |
-| 11008773 | `fb2200d0` | `ENOSPC` after the fillers were zeroed | Not diagnosed. | open |
+| 11006807, 11007058, 11011509, 11019836 | `fb2200d0` | as 11000773 | They pass with its corrected episode. | test corrected |
+| 11000061 | `fb2200d0` | a disk has its snapshot's content | The test was wrong. A rollback crashed after its commit, and its repetition lacked space. The episode now asks the global state before the repetition. | test corrected |
+| 11002505, 11017121 | `fb2200d0` | requests fail after `metadata recover` | The recovery [dropped the attachment](bugs/seed-11002505-delayed-disk-record.md). | fixed |
+| 11007563 | `fb2200d0` | disks stay unavailable after `metadata recover` | [Five terms under 10 s wrote no backup](bugs/seed-11007563-short-terms-write-no-backup.md), so a repaired rollback counted as a missing device. | known issue |
+| 11008773, 11016884 | `3c68cbcc` | `ENOSPC` after the fillers were zeroed | The test was wrong. The other disks stored 97% of the usable capacity, but their listed sizes totalled 94%. It now measures them on the stores. | test corrected |
+| 11019779 | `3c68cbcc` | a write of a shared disk waits over 6 s | Earlier bypasses had [spent the leader's budget](bugs/slow-device-exceeds-bypass-budget.md), so a slow drive stayed in use, and two changes of owner waited for it. | known issue |
+| 11015813 | `3c68cbcc` | a flatten never ends | A takeover's only second server was full, which is the [known wait](bugs/w61-adopted-write-has-one-copy.md). The larger server had [exceeded the usable capacity](bugs/larger-server-keeps-its-limit.md) at the start of two outages. | known issues |
+| 11015538 | `3c68cbcc` | `server remove` never ends | A server of a full cluster is lost, and another is paused. A bypassed spare and eight partial moves keep the space, which are [both known waits](bugs/removal-waits-on-full-drives.md). One segment keeps one copy. | known issue |
+| 11201554, level 2 | `3c68cbcc` | a snapshot is not linearizable | A read [revealed a write above an incomplete cut](bugs/seed-11201554-read-reveals-write-above-cut.md). The first guess, that the checker was too strict, was wrong. | fixed |
+| 11301178, level 3 | `3c68cbcc` | a shared disk's write is aborted | As 512076. | known issue |
 | 10004202 | `3a6918aa` | a flatten never ends | A takeover's only second server was full, which is the [known wait](bugs/w61-adopted-write-has-one-copy.md). | known issue |
 
 The fix for lost leaves changes the schedules, so it is weak evidence that those six seeds now pass. [Its own entry](bugs/lost-index-leaf.md) has replays on the same schedule.
