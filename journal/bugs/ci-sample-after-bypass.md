@@ -25,22 +25,7 @@ the risk is high under load and just after a write, and low otherwise.
 
 The injection made the maintenance test, `test_drain_and_growth...` and `test_converted_disk_survives...` fail. The others were found by reading.
 
-## A product bug: a bypass delays `ENOSPC`
-
-While a server is bypassed as slow, a cluster accepts data beyond its usable capacity. The likely cause is in `SpaceLedger::UpdateQuota`: the
-store is up, so its report counts as complete, but that report lacks the writes that the store misses, and a spare's bytes are not counted.
-
-| cluster of 64 MiB devices | fault during the fill | accepted data, of the usable capacity |
-|---|---|---|
-| each of these | none | 99.9% |
-| six servers, three copies | one pause of 100 ms near the end | up to 103.1% |
-| three servers, two copies | the same | up to 106.1% |
-| four servers, two copies | one server is stopped for 80 of every 130 ms | 106.3% and 108.5% |
-
-After the fill to 108.5% and the removal of a killed server, health was still `degraded` 45 s later. Without the fault it became `ok`.
-
-`test_full_cluster_restores_three_copies...` and `test_full_cluster_refuses_only_new_allocations` failed for this under injection, and
-`test_full_cluster_serves_overwrites...` has the same limit of 102%. They are right, and unchanged.
+The injection also showed a product bug: [a bypass delayed `ENOSPC`](bypass-exceeds-usable-capacity.md).
 
 ## Races that remain
 

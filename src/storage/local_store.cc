@@ -193,14 +193,25 @@ void LocalStore::SetDamaged(SegmentId segment, bool is_damaged) {
   context_.request_heartbeat();
 }
 
+uint32_t LocalStore::CountMissingCopies(const Replica& replica) const {
+  const SegmentConfig& config = replica.GetView().config;
+  const auto first = std::ranges::find_if(config.replicas, &ReplicaEntry::IsCurrent);
+  if (first == config.replicas.end() || first->store != GetId()) return 0;
+  const auto current_count =
+      static_cast<uint32_t>(std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent));
+  return config.copy_count - std::min<uint32_t>(config.copy_count, current_count);
+}
+
 void LocalStore::ScanReplicas() {
   constexpr Duration kIntervalPerReplica = 50us;
   next_scan_time_ = context_.node.loop.GetTime() + kIntervalPerReplica * std::ssize(replicas_);
   quota_.CountExtraBytes();
   unsent_reports_ = reported_;
   syncing_bytes_ = 0;
+  lagging_copy_count_ = 0;
   for (const auto& [segment, replica] : replicas_) {
     if (!replica->IsCurrent()) syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
+    lagging_copy_count_ += replica->IsCurrent() ? CountMissingCopies(*replica) : 1;
   }
 }
 
@@ -232,6 +243,8 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   }
   message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
   *message.mutable_mismatched_segments() = properties_.GetScrubState().mismatched_segments();
+  if (std::exchange(reported_lagging_copy_count_, lagging_copy_count_) != lagging_copy_count_)
+    includes_disk_usage = true;
   if (!quota_.TakeUsageChange() && !includes_disk_usage) return message;
   message.set_includes_disk_usages(true);
   activity_.ReportBusySegments(message);
@@ -240,8 +253,12 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
     if (!replica->IsCurrent()) continue;
     if (usage == nullptr || usage->disk() != segment.disk) usage = message.add_disk_usages();
     usage->set_disk(segment.disk);
-    usage->set_used_bytes(usage->used_bytes() + GetBlocks().GetUsedBytes(segment));
+    const uint64_t used_bytes = GetBlocks().GetUsedBytes(segment);
+    usage->set_used_bytes(usage->used_bytes() + used_bytes);
     usage->set_replica_count(usage->replica_count() + 1);
+    const uint32_t missing_count = CountMissingCopies(*replica);
+    usage->set_missing_copy_count(usage->missing_copy_count() + missing_count);
+    usage->set_missing_copy_bytes(usage->missing_copy_bytes() + missing_count * used_bytes);
   }
   return message;
 }

@@ -115,6 +115,8 @@ class LocalStore final : private FairScheduler::Backend {
   bool IsAtPendingLimit() const override;
   void WaitForCommit(Callback on_done) override;
 
+  // See pb::ServerHeartbeat::DiskUsage::missing_copy_count.
+  uint32_t CountMissingCopies(const Replica& replica) const;
   // Updates the parts of a heartbeat that take O(replicas).
   void ScanReplicas();
   // Of the device or of the server's memory, whichever is fuller.
@@ -147,6 +149,10 @@ class LocalStore final : private FairScheduler::Backend {
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;
   uint64_t syncing_bytes_ = 0;
+  // The replicas that are not current, plus the sum of CountMissingCopies. A change outdates the
+  // reported disk usages.
+  size_t lagging_copy_count_ = 0;
+  size_t reported_lagging_copy_count_ = 0;
   ConflictGuard conflict_guard_{*device_.store};
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
   std::unique_ptr<Scrubber> scrubber_;

@@ -39,6 +39,24 @@ TEST_P(UnequalServersTest, DataWrittenDuringAnOutageFitsOnTheSmallerServer) {
 
 INSTANTIATE_TEST_SUITE_P(OutageLengths, UnequalServersTest, ::testing::Values(0s, 30s));
 
+using SyncingSmallerServerTest = UnequalServersScenario;
+
+TEST_F(SyncingSmallerServerTest, DataThatItHasYetToCopyCounts) {
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+  ASSERT_OK(TakeOffline(GetStorage(0)));
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  uint64_t offset = 0;
+  while (RunRequest({RequestKind::kWrite, offset, kStripeSize}).ok()) offset += kStripeSize;
+  GetStorage(0).GetDrives().front()->GetOptions().bytes_per_second = 4 * kMiB;
+  GetStorage(0).Start();
+  ASSERT_OK(WaitForState(GetStorage(0), "syncing"));
+  simulation_.RunFor(1s);
+  ASSERT_EQ(GetState(GetStorage(0)), "syncing");
+  EXPECT_EQ(RunRequest({RequestKind::kWrite, offset, 4 * kMiB}).code(),
+            StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.WaitUntilHealthy(2min));
+}
+
 // The smaller server fails in a full cluster.
 class FullUnequalServersTest : public UnequalServersScenario {
  protected:

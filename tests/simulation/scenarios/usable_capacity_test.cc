@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "protocol/geometry.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -17,6 +19,8 @@ struct ClusterShape {
 
 class UsableCapacityScenario : public Scenario {
  protected:
+  static constexpr uint64_t kLength = 64 * kKiB;
+
   explicit UsableCapacityScenario(ClusterShape shape)
       : Scenario({.storage_count = shape.storage_count,
                   .min_drive_count = shape.drive_count,
@@ -46,7 +50,6 @@ class UsableCapacityScenario : public Scenario {
   // Writes to one stripe after another until the data takes `fraction` of the initial usable
   // capacity, or until the first error. Returns the fraction that it has reached.
   double FillTo(double fraction) {
-    constexpr uint64_t kLength = 64 * kKiB;
     while (true) {
       const double reached = static_cast<double>(kDiskSize + write_count_ * kLength) /
                              static_cast<double>(usable_bytes_);
@@ -91,6 +94,82 @@ TEST_P(ClusterFillTest, FailedServerDoesNotLowerTheCapacity) {
   EXPECT_THAT(FillTo(2), testing::AllOf(testing::Ge(0.98), testing::Le(1.02)));
   EXPECT_EQ(GetClusterStatus().usable_bytes(), usable_bytes_);
   ASSERT_OK(cluster_.WaitUntilHealthy(2min));
+}
+
+// storage-0 is up, but misses writes.
+class BypassedFillTest : public ClusterFillTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterFillTest::SetUp());
+    ASSERT_NO_FATAL_FAILURE(CreateFiller(0));
+  }
+
+  void SetWriteLatency(Duration latency) {
+    for (const auto& drive : GetStorage(0).GetDrives())
+      drive->GetOptions().added_write_latency = latency;
+  }
+
+  void BypassSlowServer() {
+    SetWriteLatency(100ms);
+    for (int count = 0; count < 100 && GetClusterStatus().health() == "ok"; ++count) {
+      ASSERT_OK(cluster_.RunRequest(GetGateway(0), "filler",
+                                    {RequestKind::kWrite, write_count_++ * kStripeSize, kLength}));
+    }
+    ASSERT_NE(GetClusterStatus().health(), "ok");
+  }
+
+  // Fills the cluster, ends the fault, and checks that the repair of another server fits.
+  void CheckFillAndRepair(double max_fraction) {
+    EXPECT_THAT(FillTo(2), testing::AllOf(testing::Ge(0.99), testing::Le(max_fraction)));
+    EXPECT_LT(simulation_.GetElapsedTime(), 20s) << "the refusal must precede the expulsion";
+    SetWriteLatency(0s);
+    network_.Heal();
+    ASSERT_OK(cluster_.WaitUntilHealthy(5min));
+    GetStorage(1).Kill();
+    ASSERT_OK(cluster_.WaitUntilHealthy(2min));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Shapes, BypassedFillTest,
+                         testing::Values(ClusterShape{3, 1, 0, 2}, ClusterShape{4, 2, 0, 2},
+                                         ClusterShape{6, 1, 0, 3}));
+
+TEST_P(BypassedFillTest, PauseDoesNotChangeTheCapacity) {
+  ASSERT_GE(FillTo(0.7), 0.7);
+  GetStorage(0).Pause();
+  ASSERT_GE(FillTo(0.8), 0.8);
+  GetStorage(0).Start();
+  CheckFillAndRepair(/*max_fraction=*/1.005);
+}
+
+// The estimate of the data lags by up to 1/128 of each device.
+TEST_P(BypassedFillTest, SlowServerDoesNotChangeTheCapacity) {
+  ASSERT_GE(FillTo(0.6), 0.6);
+  ASSERT_NO_FATAL_FAILURE(BypassSlowServer());
+  CheckFillAndRepair(/*max_fraction=*/1.015);
+}
+
+TEST_P(BypassedFillTest, LongBypassDoesNotChangeTheCapacity) {
+  ASSERT_GE(FillTo(0.6), 0.6);
+  ASSERT_NO_FATAL_FAILURE(BypassSlowServer());
+  simulation_.RunFor(12s);
+  CheckFillAndRepair(/*max_fraction=*/1.015);
+}
+
+// An estimate that is too high would refuse writes below the usable capacity.
+TEST_P(BypassedFillTest, EstimateIsExactForUnevenSegments) {
+  ASSERT_NO_FATAL_FAILURE(BypassSlowServer());
+  simulation_.RunFor(12s);
+  EXPECT_NEAR(GetClusterStatus().data_bytes(), kDiskSize + write_count_ * kLength, kBlockSize);
+}
+
+TEST_P(BypassedFillTest, UnreachableServerDoesNotChangeTheCapacity) {
+  ASSERT_GE(FillTo(0.6), 0.6);
+  network_.Partition({"gateway-0"}, {GetStorage(0).GetName()});
+  // No other server can relay.
+  for (const StorageNode& node : cluster_.GetStorageNodes() | std::views::drop(1))
+    network_.Partition({node.GetName()}, {GetStorage(0).GetName()});
+  CheckFillAndRepair(/*max_fraction=*/1.015);
 }
 
 class SlotMoveWaitTest : public UsableCapacityScenario {

@@ -16,6 +16,14 @@ constexpr uint64_t kMaxDemandBytes = 64 * kGiB;
 
 Status MakeNoSpaceError() { return absl::ResourceExhaustedError("no space is left for new data"); }
 
+// Returns kUnavailable, for which the gateway repeats its request, while the answer is unknown.
+Status CheckUsableCapacity(SpaceLedger& space, const SpaceLedger::Demands& demands) {
+  if (!space.FitsUsableCapacity(demands)) return MakeNoSpaceError();
+  if (space.FitsWithUncertainBytes(demands)) return absl::OkStatus();
+  MarkCovered("metadata.write_waits_for_lagging_copies");
+  return absl::UnavailableError("the amount of data is unknown while copies are not current");
+}
+
 }  // namespace
 
 Task<> SpaceBroker::RefreshLimits(const std::vector<StoreId>& stores) {
@@ -64,10 +72,10 @@ Task<CallResult> SpaceBroker::HandleRequest(pb::RequestSpace request) {
     demands[store.id()] = static_cast<double>(unit_count * IoReply::kFreeSpaceUnit);
     stores.push_back(store.id());
   }
-  if (!space.FitsUsableCapacity(demands)) co_return MakeNoSpaceError();
+  PETAL_CO_RETURN_IF_ERROR(CheckUsableCapacity(space, demands));
   const Semaphore::Permit lock = co_await lock_.Acquire();
   co_await RefreshLimits(stores);
-  if (!space.FitsUsableCapacity(demands)) co_return MakeNoSpaceError();
+  PETAL_CO_RETURN_IF_ERROR(CheckUsableCapacity(space, demands));
   PETAL_CO_RETURN_IF_ERROR(co_await EnsureDeviceSpace(demands));
   if (space.FitsWriteLimits(demands)) co_return pb::Response();
 
@@ -78,7 +86,7 @@ Task<CallResult> SpaceBroker::HandleRequest(pb::RequestSpace request) {
     if (store.is_up) all_stores.push_back(id);
   }
   co_await RefreshLimits(all_stores);
-  if (!space.FitsUsableCapacity(demands)) co_return MakeNoSpaceError();
+  PETAL_CO_RETURN_IF_ERROR(CheckUsableCapacity(space, demands));
   space.GrantQuota();
   co_await RefreshLimits(stores);
   co_return pb::Response();

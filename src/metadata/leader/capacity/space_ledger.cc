@@ -22,6 +22,9 @@ constexpr Duration kTransferLifetime = 10s;
 constexpr Duration kCapacityDecreaseDelay = 3s;
 // The last report of a store that is down counts for this long.
 constexpr Duration kReportLifetime = 10s;
+// For this long after a copy of a store that is up starts to lag, writes wait if an upper bound of
+// the data leaves no space. After that, the estimate from the disk usages decides.
+constexpr Duration kUncertaintyTimeout = 10s;
 // The replacements that may be under way together on a device beyond kMaxFill.
 constexpr double kMaxReplacementFill = 0.03;
 
@@ -35,6 +38,12 @@ constexpr double kMinExtendedFraction = 0.8;
 constexpr double kEstimateError = 0.005;
 // Bounds the quota that a store gets beyond a demand.
 constexpr double kMaxSurplusFill = 0.10;
+
+bool HasLaggingCopy(const SegmentConfig& config) {
+  return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+    return !entry.IsCurrent() && !config.IsExtraReplica(entry.store);
+  });
+}
 
 // Returns whether more capacity is down than that of the largest server.
 bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& placement) {
@@ -53,12 +62,17 @@ bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& place
   return down_bytes > largest_server_bytes;
 }
 
+double SumWritableBytes(std::span<const DeviceFill> devices) {
+  double writable_bytes = 0;
+  for (const DeviceFill device : devices) writable_bytes += kMaxWriteFill * device.capacity_bytes;
+  return writable_bytes;
+}
+
 // `devices` are up, and belong to `server_count` servers. The larger of two servers must not accept
 // more while it is alone than the smaller one can copy on its return.
 FillQuota GetQuotaWithoutReserve(std::span<const DeviceFill> devices, size_t server_count,
                                  double one_copy_bytes) {
-  double writable_bytes = 0;
-  for (const DeviceFill device : devices) writable_bytes += kMaxWriteFill * device.capacity_bytes;
+  const double writable_bytes = SumWritableBytes(devices);
   if (server_count != 1 || one_copy_bytes == 0 || writable_bytes < one_copy_bytes + kBlockSize)
     return {.base_fill = kMaxWriteFill};
   return DivideBudget(devices, one_copy_bytes, 0, kMaxWriteFill);
@@ -75,8 +89,7 @@ SpaceLedger::SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInp
     : loop_(loop), state_(state), placement_(placement) {
   for (const auto& [id, disk] : state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-      if (!disk.segments[index].config.GetExtraReplicas().empty())
-        RecordActivation({id, index}, {});
+      RecordActivation({id, index}, {});
     }
   }
 }
@@ -106,10 +119,12 @@ void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
   if (heartbeat.includes_disk_usages()) ForgetDiskUsages(account);
   for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
     if (!heartbeat.includes_disk_usages() || usage.replica_count() == 0) continue;
-    account.disk_usages.push_back({usage.disk(), usage.replica_count(), usage.used_bytes()});
+    // Without the missing copies, the mean would underweight the segments that lack them.
+    account.disk_usages.push_back({usage.disk(), usage.replica_count() + usage.missing_copy_count(),
+                                   usage.used_bytes() + usage.missing_copy_bytes()});
     DiskTotal& total = disk_totals_[usage.disk()];
-    total.replica_count += usage.replica_count();
-    total.used_bytes += usage.used_bytes();
+    total.replica_count += account.disk_usages.back().replica_count;
+    total.used_bytes += account.disk_usages.back().used_bytes;
     total.mean_bytes = static_cast<double>(total.used_bytes) / std::max(1U, total.replica_count);
   }
   UpdateReservations(heartbeat.id(), account);
@@ -179,6 +194,11 @@ void SpaceLedger::Reserve(SegmentId id, StoreId store, bool is_replacement) {
 
 void SpaceLedger::RecordActivation(SegmentId id, const SegmentConfig& old_config) {
   const SegmentConfig& config = state_.FindSegment(id)->config;
+  if (HasLaggingCopy(config)) {
+    lagging_segments_.insert(id);
+  } else {
+    lagging_segments_.erase(id);
+  }
   for (const ReplicaEntry& entry : old_config.GetExtraReplicas()) {
     if (config.IsExtraReplica(entry.store)) continue;
     Account& account = accounts_[entry.store];
@@ -261,6 +281,16 @@ void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
   totals_.capacity.usable_bytes = usable_bytes - slack_growth;
 }
 
+bool SpaceLedger::HasLaggingCopies() {
+  // The deletion of a disk activates no config.
+  while (!lagging_segments_.empty()) {
+    const SegmentRecord* segment = state_.FindSegment(*lagging_segments_.begin());
+    if (segment != nullptr && HasLaggingCopy(segment->config)) return true;
+    lagging_segments_.erase(lagging_segments_.begin());
+  }
+  return false;
+}
+
 void SpaceLedger::UpdateQuota() {
   const Time now = loop_.GetTime();
   if (now < quota_expiry_ &&
@@ -306,15 +336,34 @@ void SpaceLedger::UpdateQuota() {
     is_complete = false;
     has_draining_store |= store.is_leaving && store.is_up;
   }
-  UpdateTotals(up_bytes + down_bytes, is_complete);
+  const double reported_bytes = up_bytes + down_bytes;
+  const bool has_lagging_copies = is_complete && HasLaggingCopies();
+  if (!has_lagging_copies || !has_all_reports_) {
+    baseline_bytes_ = reported_bytes;
+    uncertainty_expiry_ = now + kUncertaintyTimeout;
+  }
+  const bool is_uncertain = has_lagging_copies && now < uncertainty_expiry_;
+  UpdateTotals(reported_bytes, is_complete && (!has_lagging_copies || is_uncertain));
+  min_data_bytes_ = max_data_bytes_ = totals_.data_bytes;
+  if (is_uncertain) {
+    // In the worst case, only one copy of each new block has been reported.
+    const double missed_bytes =
+        (std::ceil(totals_.mean_copy_count) - 1) * (reported_bytes - baseline_bytes_);
+    min_data_bytes_ = reported_bytes;
+    max_data_bytes_ = std::max(
+        {totals_.data_bytes, reported_bytes + missed_bytes, SumDiskBytes(EstimateDiskSizes())});
+  }
   has_all_reports_ = is_complete;
   is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
-  const double other_bytes = totals_.data_bytes - up_bytes + withheld_total_bytes;
+  const double other_bytes = max_data_bytes_ - up_bytes + withheld_total_bytes;
+  // The limit of the smaller of two servers protects the usable capacity only while it is current.
+  const bool may_outgrow_peer =
+      has_lagging_copies && SumWritableBytes(devices) > capacity_.usable_bytes + kBlockSize;
   if (totals_.capacity.has_server_reserve) {
     quota_ = DivideBudget(devices, usable_bytes, other_bytes, usable_bytes / present_bytes);
-  } else if (has_draining_store && up_servers.size() >= kMinCopyCount) {
-    // The fill of the remaining devices omits the data that has yet to move to them.
+  } else if ((has_draining_store || may_outgrow_peer) && up_servers.size() >= kMinCopyCount) {
+    // The fill of the devices omits the data that has yet to be copied to them.
     quota_ = DivideBudget(devices, usable_bytes, other_bytes, kMaxWriteFill);
   } else {
     quota_ = GetQuotaWithoutReserve(devices, up_servers.size(), totals_.capacity.one_copy_bytes);
@@ -380,9 +429,10 @@ double SpaceLedger::GetMaxWriteFill() const {
   return is_nearly_full ? kMaxExtendedWriteFill : kMaxWriteFill;
 }
 
-bool SpaceLedger::FitsUsableCapacity(const Demands& demands) {
+bool SpaceLedger::HasFreeBytes(const Demands& demands, bool includes_uncertain_bytes) {
   const auto get_free_bytes = [&] {
-    double total_bytes = GetTotals().data_bytes;
+    GetTotals();
+    double total_bytes = includes_uncertain_bytes ? max_data_bytes_ : min_data_bytes_;
     for (const auto& [store, byte_count] : demands) total_bytes += byte_count;
     return totals_.capacity.usable_bytes * (has_all_reports_ ? 1 : 1 - kEstimateError) -
            total_bytes;
@@ -410,7 +460,7 @@ double SpaceLedger::GetDeviceFreeBytes(StoreId store) const {
 }
 
 void SpaceLedger::WithholdQuota(const Demands& demands) {
-  double free_bytes = totals_.capacity.usable_bytes - totals_.data_bytes;
+  double free_bytes = totals_.capacity.usable_bytes - max_data_bytes_;
   for (const auto& [store, byte_count] : demands) {
     free_bytes -= byte_count;
     transfers_[store].expiry_time = loop_.GetTime() + kTransferLifetime;

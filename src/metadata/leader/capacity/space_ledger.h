@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <optional>
@@ -59,7 +60,10 @@ class SpaceLedger {
   const Totals& GetTotals();
   pb::WriteLimits::Store GetWriteLimit(StoreId store);
 
-  bool FitsUsableCapacity(const Demands& demands);
+  bool FitsUsableCapacity(const Demands& demands) { return HasFreeBytes(demands, false); }
+  // Also counts the data that lagging copies may lack. If only this returns false, the answer is
+  // unknown, for at most kUncertaintyTimeout.
+  bool FitsWithUncertainBytes(const Demands& demands) { return HasFreeBytes(demands, true); }
   bool FitsWriteLimits(const Demands& demands);
   // Returns the new data that `store` could take with any quota.
   double GetDeviceFreeBytes(StoreId store) const;
@@ -124,7 +128,10 @@ class SpaceLedger {
   void ForgetDiskUsages(Account& account);
   // `reported_bytes` is a lower bound of the data, and is exact if `is_complete`.
   void UpdateTotals(double reported_bytes, bool is_complete);
+  // Returns whether a segment has a copy that is not current, and whose store reports too little.
+  bool HasLaggingCopies();
   void UpdateQuota();
+  bool HasFreeBytes(const Demands& demands, bool includes_uncertain_bytes);
   // The limit of the store's data, without its extra replicas, that keeps their reservations.
   double GetUnreservedBytes(StoreId store) const;
   double GetMaxWriteFill() const;
@@ -143,6 +150,14 @@ class SpaceLedger {
   std::map<StoreId, Transfer> transfers_;
   bool is_outage_beyond_reserve_ = false;
   bool has_all_reports_ = false;
+  // Includes all segments with a copy that is not current.
+  absl::btree_set<SegmentId> lagging_segments_;
+  // Bounds of the data. Both are totals_.data_bytes unless copies lag before uncertainty_expiry_.
+  double min_data_bytes_ = 0;
+  double max_data_bytes_ = 0;
+  Time uncertainty_expiry_;
+  // The sum of the reports when uncertainty_expiry_ was set.
+  double baseline_bytes_ = 0;
   Time quota_expiry_;
   // At the last GetTotals, which must count a new device at once.
   size_t store_count_ = 0;
