@@ -81,4 +81,9 @@ std::vector<std::string> DeviceRegistry::ListUuids() {
   return uuids;
 }
 
+std::map<std::string, std::string> DeviceRegistry::GetUuidsByLabel() {
+  const std::lock_guard lock(mutex_);
+  return uuids_by_label_;
+}
+
 }  // namespace petal

@@ -27,6 +27,7 @@ class DeviceRegistry {
   // Waits until `deadline` for the UUIDs of all devices.
   Task<> WaitForUuids(EventLoop& loop, Time deadline);
   std::vector<std::string> ListUuids();
+  std::map<std::string, std::string> GetUuidsByLabel();
 
   // For a device that is opened after the start, possibly under an earlier label.
   void ExpectDevice(const std::string& label);

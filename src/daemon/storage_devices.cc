@@ -168,6 +168,7 @@ Task<StatusOr<std::vector<StorageDevice>>> ThreadDevices::OpenConfiguredDevices(
 DeviceInventory ThreadDevices::ListDevices() {
   DeviceInventory inventory = daemon_.devices.ListDevices();
   inventory.store_uuids = daemon_.registry->ListUuids();
+  inventory.uuids_by_label = daemon_.registry->GetUuidsByLabel();
   return inventory;
 }
 

@@ -22,6 +22,7 @@ Task<> DeviceChanger::AnswerRequest(pb::Request request, Responder responder) {
   } else if (request.has_release_device()) {
     status = co_await host_.ForgetDevice(request.release_device());
     RetireForgottenStores();
+    if (status.ok()) status = CheckDeviceIsClosed(request);
   } else {
     // It closes the channel that is delivering the request.
     co_await Sleep(loop_, Duration::zero());
@@ -72,10 +73,29 @@ Status DeviceChanger::CloseDevice(const std::string& label) {
   return absl::OkStatus();
 }
 
+Status DeviceChanger::CheckDeviceIsClosed(const pb::Request& request) const {
+  const std::string& label = request.release_device();
+  const DeviceInventory inventory = host_.ListDevices();
+  const auto uuid = inventory.uuids_by_label.find(label);
+  if (!inventory.forgotten_labels.contains(label) || uuid == inventory.uuids_by_label.end() ||
+      std::ranges::count(request.removed_store_uuids(), uuid->second) == 0) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      fmt::format("device {} is removed, but its server has not yet closed it", label));
+}
+
 void DeviceChanger::RetireForgottenStores() {
   for (LocalStore* store : std::vector(unregistered_stores_)) {
-    if (host_.ListDevices().forgotten_labels.contains(store->GetDevice().label))
-      RetireStore(*store, "it was removed");
+    const std::string& label = store->GetDevice().label;
+    if (!host_.ListDevices().forgotten_labels.contains(label)) continue;
+    const std::string reason = "it was removed";
+    // A failed device may never become idle, and its label must be free for a replacement.
+    if (store->GetHealth().ok()) {
+      StopStore(*store, [this, label, reason] { host_.RecordClosedDevice(label, reason); });
+    } else {
+      RetireStore(*store, reason);
+    }
   }
 }
 
@@ -96,12 +116,12 @@ Task<> DeviceChanger::ReverseAddition(std::string label, Status refusal) {
   host_.RecordClosedDevice(label, GetMessage(refusal));
 }
 
-void DeviceChanger::StopStore(LocalStore& store) {
+void DeviceChanger::StopStore(LocalStore& store, Callback on_closed) {
   MarkCovered("storage.retire_store");
   joining_stores_.erase(&store);
   std::erase(unregistered_stores_, &store);
   delegate_.RetireStore(store);
-  tasks_.Spawn(CloseWhenIdle(store));
+  tasks_.Spawn(CloseWhenIdle(store, std::move(on_closed)));
 }
 
 void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
@@ -110,12 +130,13 @@ void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
 }
 
 // Closing a device waits for its operations, so a hung one would block the thread.
-Task<> DeviceChanger::CloseWhenIdle(LocalStore& store) {
+Task<> DeviceChanger::CloseWhenIdle(LocalStore& store, Callback on_closed) {
   ClosableDevice& device = *store.GetDevice().closable_layer;
   while (store.GetMonitor().HasPendingOperation() || device.HasPendingOperation())
     co_await Sleep(loop_, kIdlePollInterval);
   device.Close();
   spdlog::info("device {} is closed", store.GetDevice().label);
+  if (on_closed) on_closed();
 }
 
 }  // namespace petal

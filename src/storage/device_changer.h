@@ -42,12 +42,15 @@ class DeviceChanger {
   Task<> AnswerRequest(pb::Request request, Responder responder);
   Task<Status> OpenDevice(const pb::Request& request);
   Status CloseDevice(const std::string& label);
+  // Returns Unavailable while any thread has one of `removed_store_uuids` open at the label
+  // `release_device`. The client repeats its command.
+  Status CheckDeviceIsClosed(const pb::Request& request) const;
 
   LocalStore* FindStore(const std::string& label) const;
-  void StopStore(LocalStore& store);
+  void StopStore(LocalStore& store, Callback on_closed = nullptr);
   // As StopStore, after which its label can be opened again.
   void RetireStore(LocalStore& store, const std::string& reason);
-  Task<> CloseWhenIdle(LocalStore& store);
+  Task<> CloseWhenIdle(LocalStore& store, Callback on_closed);
   Task<> ReverseAddition(std::string label, Status refusal);
 
   EventLoop& loop_;

@@ -31,6 +31,8 @@ struct StorageDevice {
 // The devices of all threads of a storage server.
 struct DeviceInventory {
   std::vector<std::string> store_uuids;
+  // It includes the store of each of `forgotten_labels`.
+  std::map<std::string, std::string> uuids_by_label;
   // By label, why each device that did not open was left out.
   std::map<std::string, std::string> failures;
   // The devices that are still open after ForgetDevice.

@@ -114,6 +114,9 @@ DeviceInventory StorageNode::ListDevices() {
                                  ? unlisted_labels_.contains(GetDriveLabel(index))
                                  : store->second != nullptr;
   }
+  for (const auto& [label, store] : open_stores_) {
+    if (store != nullptr) inventory.uuids_by_label[label] = store->GetUuid();
+  }
   return inventory;
 }
 

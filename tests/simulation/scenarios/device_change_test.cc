@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "simulation/scenarios/problem_scenario.h"
@@ -68,6 +69,34 @@ TEST_P(DeviceChangeTest, DeviceIsReplacedWithoutGivingUpACopy) {
   EXPECT_THAT(GetMessage(AddDevice("drive-0")), testing::HasSubstr("removed from the cluster"));
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
   EXPECT_EQ(DescribeDevice("drive-0").state(), "");
+}
+
+TEST_P(DeviceChangeTest, DrainedDeviceIsClosedWhenItsRemovalReturns) {
+  ASSERT_OK(cluster_.CallAdmin("drain_device", kFirstDevice));
+  ASSERT_NO_FATAL_FAILURE(WaitUntilDrained());
+  ASSERT_OK(cluster_.CallAdmin("remove_server", kFirstDevice));
+  EXPECT_FALSE(GetStorage(0).GetDrives()[0]->IsOpen());
+}
+
+TEST_P(DeviceChangeTest, RemovalOfAHungDrainedDeviceReturns) {
+  ASSERT_OK(cluster_.CallAdmin("drain_device", kFirstDevice));
+  ASSERT_NO_FATAL_FAILURE(WaitUntilDrained());
+  GetStorage(0).GetDrives()[0]->SetHung(true);
+  ASSERT_OK(cluster_.WaitForMark("storage.device_offline"));
+  ASSERT_OK(cluster_.CallAdmin("remove_server", kFirstDevice));
+  EXPECT_EQ(DescribeDevice("drive-0").state(), "");
+}
+
+TEST_P(DeviceChangeTest, KnownBugDeviceThatIsRemovedWhileItsServerIsDownRejoins) {
+  ASSERT_OK(GetLoad().Stop());
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(GetParam() - 1);
+  GetStorage(0).Kill();
+  simulation_.RunFor(2s);
+  ASSERT_OK(cluster_.CallAdmin("remove_server", kFirstDevice));
+  GetStorage(0).Start();
+  simulation_.RunFor(25s);
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(DescribeDevice("drive-0").state(), ""), "\"up\"");
 }
 
 TEST_P(DeviceChangeTest, DrainOfTheLastDeviceIsRefusedAndACancelledOneTakesData) {

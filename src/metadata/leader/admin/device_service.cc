@@ -30,6 +30,12 @@ Task<Status> CallThread(Channel& channel, const pb::Request& request) {
       fmt::format("{} has not answered the leader", channel.GetPeer().name()));
 }
 
+void AddRemovedStoreUuids(const GlobalState& state, pb::Request& request) {
+  for (const auto& [uuid, may_register] : state.former_stores) {
+    if (!may_register) request.add_removed_store_uuids(uuid);
+  }
+}
+
 }  // namespace
 
 std::vector<std::shared_ptr<Channel>> DeviceService::ListChannels(
@@ -91,9 +97,7 @@ Task<Status> DeviceService::AddDevice(const pb::AdminRequest::AddDevice& request
         fmt::format("{} is not connected to the leader; start it first", name));
   }
   call.set_open_device(label);
-  for (const auto& [uuid, may_register] : state.former_stores) {
-    if (!may_register) call.add_removed_store_uuids(uuid);
-  }
+  AddRemovedStoreUuids(state, call);
   PETAL_CO_RETURN_IF_ERROR(co_await CallThread(*channels.front(), call));
   co_return absl::UnavailableError(fmt::format("{} has not yet registered device {}", name, label));
 }
@@ -168,6 +172,7 @@ Task<Status> DeviceService::RemoveDevice(const pb::AdminRequest& request) {
   // The server may also have a device that has never opened, or that was removed in its absence.
   pb::Request call;
   call.set_release_device(request.remove_server().device());
+  AddRemovedStoreUuids(context_.state, call);
   const Status release_status = co_await CallAllThreads(request.remove_server().name(), call);
   co_return absl::IsNotFound(release_status) ? status : release_status;
 }
