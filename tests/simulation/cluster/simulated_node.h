@@ -27,9 +27,11 @@ class SimulatedNode {
   void SetReadLease(Duration read_lease) { read_lease_ = read_lease; }
   // From its next start, the node registers under `name` instead of its host's name.
   void SetRegisteredName(std::string name) { registered_name_ = std::move(name); }
+  // From its next start, the node announces `address`.
+  void SetAddress(std::string address) { address_ = std::move(address); }
 
   const std::string& GetName() const { return process_.GetHost(); }
-  std::string GetAddress() const { return GetName() + ":7000"; }
+  std::string GetAddress() const { return address_; }
   SimulatedProcess& GetProcess() { return process_; }
   bool IsRunning() const { return process_.IsRunning(); }
   // How often it has been started or resumed.
@@ -55,6 +57,7 @@ class SimulatedNode {
   Duration read_lease_ = config_.cluster.timing.read_lease;
   SimulatedProcess process_;
   std::string registered_name_ = GetName();
+  std::string address_ = GetName() + ":7000";
   uint64_t start_count_ = 0;
   Status start_error_;
 };

@@ -29,23 +29,129 @@ class DuplicateServerTest : public Scenario {
     simulation_.RunFor(1s);
   }
 
-  // Returns "ADDRESS STATE" of each device of the server.
-  std::string DescribeDevices() {
+  // Returns "ADDRESS STATE" of each device of the server, or another field than its address.
+  std::string DescribeDevices(const std::string& (pb::DeviceInfo::*get_field)()
+                                  const = &pb::DeviceInfo::address) {
     std::vector<std::string> descriptions;
     const pb::AdminResponse response = cluster_.CallAdmin("list_servers").value();
     for (const pb::ServerInfo& server : response.servers()) {
       if (server.name() != original_.GetName()) continue;
       for (const auto& device : server.devices()) {
-        descriptions.push_back(device.address() + " " + device.state());
+        descriptions.push_back((device.*get_field)() + " " + device.state());
       }
     }
     return fmt::format("{}", fmt::join(descriptions, ", "));
   }
 
   StorageNode& original_ = GetStorage(0);
-  StorageNode copy_{simulation_, cluster_.GetConfig(), cluster_.GetDurabilityChecker(),
+  ClusterConfig copy_config_ = cluster_.GetConfig();
+  StorageNode copy_{simulation_, copy_config_, cluster_.GetDurabilityChecker(),
                     /*index=*/4, /*size_factor=*/1};
 };
+
+// A registration at the original's address claims none of the stores there: the copy has only a
+// blank drive with another label.
+class SharedAddressTest : public DuplicateServerTest {
+ protected:
+  void SetUp() override {
+    DuplicateServerTest::SetUp();
+    ReplaceFirstDrive(copy_);
+  }
+
+  static void ReplaceFirstDrive(StorageNode& node) {
+    node.UnlistDrive("drive-0");
+    node.AddDrive(64 * kMiB);
+  }
+
+  void StartCopyWithOriginalAddress() {
+    copy_config_.storage.listen_address = copy_.GetAddress();
+    copy_.SetAddress(original_.GetAddress());
+    copy_.Start();
+    simulation_.RunFor(2s);
+  }
+
+  // A follower relays the original's session.
+  void PartitionOriginalFromLeader() {
+    network_.Partition({original_.GetName()}, {cluster_.FindLeader()->GetName()});
+  }
+
+  // The original answers at its address for 2 s before it registers, because its drive hangs.
+  void RestartOriginalWithLateRegistration() {
+    original_.Start();
+    ASSERT_TRUE(simulation_.RunUntil([&] { return original_.GetServer() != nullptr; }, 1s));
+    original_.GetDrives().front()->SetHung(true);
+    simulation_.RunFor(2s);
+    original_.GetDrives().front()->SetHung(false);
+    simulation_.RunFor(20s);
+  }
+
+  // Returns "LABEL STATE" of each device of the server.
+  std::string DescribeLabels() { return DescribeDevices(&pb::DeviceInfo::label); }
+};
+
+TEST_F(SharedAddressTest, ServerWhoseDeviceChangesPortsBehindAPartitionKeepsItsAddress) {
+  // The copy stands for a second thread, which registers drive-1 at another address.
+  copy_.Start();
+  simulation_.RunFor(20s);
+  ASSERT_EQ(DescribeLabels(), "drive-0 up, drive-1 up");
+  copy_.Kill();
+  original_.Kill();
+  // The leader closes both sessions.
+  simulation_.RunFor(1s);
+  ReplaceFirstDrive(original_);
+  original_.RestoreImage(copy_.SaveImage());
+  PartitionOriginalFromLeader();
+  original_.Start();
+  simulation_.RunFor(10s);
+  EXPECT_THAT(DescribeDevices(), ::testing::HasSubstr(original_.GetAddress() + " up"));
+  EXPECT_THAT(DescribeLabels(), ::testing::HasSubstr("drive-1 up"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedAddressTest, NameAloneDoesNotTakeAnAddressWithoutASession) {
+  original_.Kill();
+  simulation_.RunFor(1s);
+  StartCopyWithOriginalAddress();
+  simulation_.RunFor(10s);
+  EXPECT_EQ(DescribeLabels(), "drive-0 down");
+}
+
+TEST_F(SharedAddressTest, RefusedCopyDoesNotTakeOverWhileTheOriginalRegisters) {
+  StartCopyWithOriginalAddress();
+  original_.Kill();
+  simulation_.RunFor(10s);
+  RestartOriginalWithLateRegistration();
+  EXPECT_EQ(DescribeLabels(), "drive-0 up");
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedAddressTest, RefusedCopyDoesNotTakeOverFromAPausedServer) {
+  StartCopyWithOriginalAddress();
+  original_.Pause();
+  simulation_.RunFor(1min);
+  original_.Start();
+  simulation_.RunFor(20s);
+  EXPECT_EQ(DescribeLabels(), "drive-0 up");
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedAddressTest, ReinstalledServerJoinsAtOnce) {
+  original_.PowerOff();
+  ReplaceFirstDrive(original_);
+  original_.Start();
+  simulation_.RunFor(2s);
+  EXPECT_THAT(DescribeLabels(), ::testing::HasSubstr("drive-1 up"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedAddressTest, KnownBugCopyThatStartsDuringARestartEvictsTheOriginal) {
+  original_.Kill();
+  simulation_.RunFor(1s);
+  StartCopyWithOriginalAddress();
+  ASSERT_EQ(DescribeLabels(), "drive-0 down");
+  RestartOriginalWithLateRegistration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(DescribeLabels(), "drive-0 up"), "drive-1 up");
+}
 
 TEST_F(DuplicateServerTest, MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy) {
   OutdateCopy();

@@ -80,18 +80,6 @@ TEST_F(TunnelTest, SurvivorThatRestartsBehindThePartitionServes) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(TunnelTest, ServerThatRestartsWithAnotherDriveBehindThePartitionKeepsItsAddress) {
-  ASSERT_OK(TakeOffline(*left_));
-  // With only a blank drive, the server knows no address for a tunnel, so a follower relays.
-  network_.Partition({left_->GetName()}, {cluster_.FindLeader()->GetName()});
-  left_->UnlistDrive("drive-0");
-  left_->AddDrive(64 * kMiB);
-  left_->Start();
-  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
-  right_->PowerOff();
-  ASSERT_OK(ReadDisk());
-}
-
 TEST_F(TunnelTest, BypassedServerThatRestartedBehindThePartitionReplacesTheSurvivor) {
   ASSERT_OK(TakeOffline(*left_));
   ASSERT_OK(WriteDisk());

@@ -6,6 +6,7 @@
 #include "base/coverage.h"
 #include "base/parse.h"
 #include "metadata/commands/membership_commands.h"
+#include "metadata/rules/store_relation.h"
 
 namespace petal {
 namespace {
@@ -84,17 +85,6 @@ Task<bool> IsStoreServed(LeaderContext& context, ServerSessions& sessions,
   co_return answer.ok();
 }
 
-Status RefuseDuplicate(LeaderContext& context, const Channel& channel, const std::string& location,
-                       const std::string& reason) {
-  MarkCovered("metadata.duplicate_refused");
-  // Otherwise it is the delayed registration of a process that has exited.
-  if (channel.IsOpen()) {
-    context.log.AddRecurringEvent(fmt::format("a second process named {}{} is refused; stop it",
-                                              channel.GetPeer().name(), location));
-  }
-  return absl::AlreadyExistsError(reason);
-}
-
 std::string DescribeEarlierRefusal(const LeaderContext& context, const std::string& name) {
   return fmt::format(
       "this process was refused as a copy of {}, so it takes over only after the original has been "
@@ -155,6 +145,35 @@ Task<bool> IsGatewayRunning(LeaderContext& context, GatewaySessions& sessions,
 Status MakeOutdatedError() { return absl::UnavailableError("the registration is outdated"); }
 
 }  // namespace
+
+Status RefuseDuplicate(LeaderContext& context, const Channel& channel, const std::string& location,
+                       const std::string& reason) {
+  MarkCovered("metadata.duplicate_refused");
+  // Otherwise it is the delayed registration of a process that has exited.
+  if (channel.IsOpen()) {
+    context.log.AddRecurringEvent(fmt::format("a second process named {}{} is refused; stop it",
+                                              channel.GetPeer().name(), location));
+  }
+  return absl::AlreadyExistsError(reason);
+}
+
+Status CheckEarlierRefusal(LeaderContext& context, const StoreMonitor& monitor,
+                           const Channel& channel, const pb::RegisterServer& request,
+                           const std::vector<StoreId>& incumbents) {
+  const GlobalState& state = context.state;
+  const auto is_member = [&](const pb::RegisterServer::Store& store) {
+    return ClassifyStore(state, store) == StoreRelation::kMember;
+  };
+  if (std::ranges::any_of(request.stores(), is_member)) return absl::OkStatus();
+  for (const StoreId id : incumbents) {
+    const StoreState* store = state.FindStore(id);
+    if (store == nullptr || state.GetServerOf(id).name() != request.name()) continue;
+    const std::string reason = ExplainStoreDelay(context, monitor, request, {store->record});
+    if (!reason.empty())
+      return RefuseDuplicate(context, channel, " at " + request.address(), reason);
+  }
+  return absl::OkStatus();
+}
 
 Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
                          ServerSessions& sessions, std::shared_ptr<Channel> channel,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "metadata/leader/sessions/gateway_sessions.h"
 #include "metadata/leader/sessions/server_sessions.h"
@@ -25,6 +27,17 @@ Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
 
 Task<Status> AdmitGateway(LeaderContext& context, GatewaySessions& sessions,
                           std::shared_ptr<Channel> channel, pb::RegisterGateway& request);
+
+// Records the refusal of the process on `channel`, and returns AlreadyExists with `reason`. That
+// process sets `was_refused` in its later registrations.
+Status RefuseDuplicate(LeaderContext& context, const Channel& channel, const std::string& location,
+                       const std::string& reason);
+
+// Applies the delay for `was_refused` to a `request` that has no store of the cluster, and that
+// would take over the address of `incumbents` without claiming any of them.
+Status CheckEarlierRefusal(LeaderContext& context, const StoreMonitor& monitor,
+                           const Channel& channel, const pb::RegisterServer& request,
+                           const std::vector<StoreId>& incumbents);
 
 // Returns whether the store runs, while the one that has replaced it has been down for 10 s.
 bool MayRegainLabel(const LeaderContext& context, const StoreMonitor& monitor,

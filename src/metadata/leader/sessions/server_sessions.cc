@@ -162,7 +162,8 @@ void ServerSessions::HaltWhileEmpty(const std::string& server_name) {
   resume_timer_.Start(kEmptyStateHaltTime, [this] { context_.log.Halt(absl::OkStatus()); });
 }
 
-Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& request) {
+Task<Status> ServerSessions::CheckAddressIsFree(const Channel& requester,
+                                                const pb::RegisterServer& request) {
   const GlobalState& state = context_.state;
   const auto is_own_store = [&](StoreId id) {
     return state.FindStore(id) != nullptr && state.GetServerOf(id).name() == request.name();
@@ -183,8 +184,16 @@ Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& reques
   // AdmitStores decides between two processes that claim the same store.
   if (incumbents.empty() || std::ranges::any_of(incumbents, is_requested))
     co_return absl::OkStatus();
+  PETAL_CO_RETURN_IF_ERROR(CheckEarlierRefusal(context_, monitor_, requester, request, incumbents));
+  const bool is_own_address = std::ranges::all_of(incumbents, is_own_store);
   // The server keeps its address if its devices have changed, or have moved between its threads.
-  if (!has_session && std::ranges::all_of(incumbents, is_own_store)) co_return absl::OkStatus();
+  // A second process has the same name, so only a registered store identifies the server.
+  const bool has_registered_store =
+      std::ranges::any_of(request.process_store_uuids(), [&](const std::string& uuid) {
+        return state.store_ids.contains(uuid) && is_own_store(state.store_ids.at(uuid));
+      });
+  if (!has_session && is_own_address && has_registered_store && !request.was_refused())
+    co_return absl::OkStatus();
 
   const std::shared_ptr<Channel> channel =
       has_session ? session->channel
@@ -193,6 +202,12 @@ Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& reques
       MakePing(), context_.node.GetTiming().ScaleLeaderTimeout(kAddressCheckTimeout));
   if (has_session ? !answer.ok() : answer.ok() && channel->GetPeer().name() == request.name()) {
     co_return absl::OkStatus();
+  }
+  if (has_session && is_own_address) {
+    co_return RefuseDuplicate(context_, requester, " at " + request.address(),
+                              fmt::format("{} already runs at {}; stop this server, or give it its "
+                                          "own name, credential and `address`",
+                                          request.name(), request.address()));
   }
   const std::string reason = fmt::format(
       "{} is refused, because its address {} belongs to another storage server; correct `address`",
@@ -212,7 +227,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
         "this process has followed other metadata servers; restart it, or run `petal metadata "
         "recover` if they have lost their data");
   }
-  PETAL_CO_RETURN_IF_ERROR(co_await CheckAddressIsFree(request));
+  PETAL_CO_RETURN_IF_ERROR(co_await CheckAddressIsFree(*channel, request));
 
   pb::Command command;
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();

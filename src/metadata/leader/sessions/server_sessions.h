@@ -93,8 +93,8 @@ class ServerSessions {
   // when the server stops, or one with only blank devices registers.
   void HaltWhileEmpty(const std::string& server_name);
   // Fails if `request` would take over the address of another server's stores without listening
-  // there.
-  Task<Status> CheckAddressIsFree(const pb::RegisterServer& request);
+  // there, or that of another process of the same server.
+  Task<Status> CheckAddressIsFree(const Channel& requester, const pb::RegisterServer& request);
   ServerSession* MarkChanged(StoreId store);
   // Its epoch advances only if its content changes.
   const pb::StoreDirectory& GetStoreDirectory();
