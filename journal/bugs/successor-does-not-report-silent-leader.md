@@ -8,6 +8,9 @@
 
 **Fix.** A process that suspects a server before it has found any leader reports the leader that a follower has named. That is only a hint: a follower that hears from the leader ignores it.
 
-**Cost.** None.
+**The rest of it.** The same seed failed again at `64d7204b`, where the leader paused 14 ms after a handover. The successor had found the leader but not finished its registration, so it reported nothing, and the election
+took 0.58 s. A gateway that suspects a server during a registration now pings the leader, and reports it if the ping gets no answer.
 
-**Test.** `StallBoundTest.SuccessorOfAGatewayReportsASilentLeader`.
+**Cost.** One ping for each quarter of the election timeout, while requests wait during a registration.
+
+**Tests.** `StallBoundTest.SuccessorOfAGatewayReportsASilentLeader` and `SuccessorReportsALeaderThatFallsSilentDuringItsRegistration`.

@@ -172,9 +172,13 @@ void LeaderLink::RequestHeartbeat() {
 }
 
 void LeaderLink::ReportUnreachedLeader() {
-  if (!finder_.GetLeaderAddress().empty()) return;
-  silence_timer_.StartIfIdle(node_.GetTiming().election_timeout / 4, [this] {
-    if (finder_.GetLeaderAddress().empty()) finder_.ReportSilentLeader();
+  if (silence_timer_.IsPending() || (!channel_ && !finder_.GetLeaderAddress().empty())) return;
+  const Duration timeout = node_.GetTiming().election_timeout / 4;
+  // A registration may wait in the leader's queue, but a ping does not.
+  if (channel_) channel_->Call(MakePing(), timeout, [](const CallResult&) {});
+  silence_timer_.Start(timeout, [this, send_time = node_.loop.GetTime()] {
+    if (channel_ ? channel_->GetLastReceiveTime() <= send_time : finder_.GetLeaderAddress().empty())
+      finder_.ReportSilentLeader();
   });
 }
 

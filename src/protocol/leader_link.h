@@ -72,7 +72,7 @@ class LeaderLink {
 
   // Sends a request that the leader answers at once, and looks for a new leader if it does not.
   void SendUrgent(const pb::Request& request);
-  // Replaces SendUrgent before the first session, when a successor already has waiting requests.
+  // Replaces SendUrgent before the first session, and during any registration, while requests wait.
   // Tells the followers if their leader does not answer.
   void ReportUnreachedLeader();
 

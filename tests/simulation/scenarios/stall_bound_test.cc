@@ -76,6 +76,18 @@ TEST_F(StallBoundTest, SuccessorOfAGatewayReportsASilentLeader) {
   EXPECT_LT(MeasureStallMs(0s), 400);
 }
 
+TEST_F(StallBoundTest, SuccessorReportsALeaderThatFallsSilentDuringItsRegistration) {
+  StartLoad(/*requests_per_second=*/300);
+  MetadataNode& leader = *cluster_.FindLeader();
+  network_.SetLinkLatency(leader.GetName(), GetGateway(0).GetName(), 4ms);
+  GetGateway(0).StartHandover();
+  // The successor has then found the leader, but has not registered.
+  simulation_.RunFor(17ms);
+  leader.Pause();
+  GetStorage(0).Kill();
+  EXPECT_LT(MeasureStallMs(1s), 400);
+}
+
 // A new leader knows a server's stores one round trip after its registration. With some of these
 // latencies, it starts to compare the silent server with its peers within that interval.
 TEST_F(StallBoundTest, SilentFailureIsProbedBeforeTheFirstHeartbeatsOfItsPeers) {
