@@ -22,5 +22,6 @@ The tests and the local benchmarks remove their segments. A daemon of 0.6.0 on t
 
 **A regression.** An independent tester (a model) of the fix limited a gateway's address space. Each failed attachment left a segment without a name, and after eight no key was free, so the gateway never started again.
 That segment is now removed. The tester also saw that a failed first `cluster up` leaves its segments, and that the log advises replacing an added device before the server exits at the limit. Both remain.
+A second tester saw that an existing segment that could not be attached counted as absent, so a transient failure could have started the daemon on an empty one. That is now an error.
 
-**Tests.** `HostMemoryTest.ContentSurvivesBesideManyStoppedDaemons`, `FailedAttachmentsUseUpNoKey`, `NewSegmentIsRefusedAtTheKernelLimitAndNoneIsRemoved`, and `test_host_memory.py`.
+**Tests.** `HostMemoryTest.ContentSurvivesBesideManyStoppedDaemons`, `FailedAttachmentsUseUpNoKey`, `SegmentThatCannotBeAttachedIsNotReplaced`, `NewSegmentIsRefusedAtTheKernelLimitAndNoneIsRemoved`, and `test_host_memory.py`.

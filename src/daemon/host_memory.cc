@@ -60,15 +60,20 @@ bool IsPrivateSegment(const shmid_ds& attributes) {
          attributes.shm_segsz > kSegmentNameSize;
 }
 
+std::string DescribeSegment(key_t key) { return fmt::format("shared memory segment {:#x}", key); }
+
 // Returns null unless segment `id` has `name` and `segment_size`.
-SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segment_size) {
+StatusOr<SegmentMapping> AttachNamedSegment(int id, const std::string& name, size_t segment_size) {
   shmid_ds attributes{};
   if (shmctl(id, IPC_STAT, &attributes) != 0 || !IsPrivateSegment(attributes) ||
       attributes.shm_segsz != segment_size) {
-    return nullptr;
+    return SegmentMapping();
   }
   SegmentMapping mapping = AttachSegment(id, 0);
-  if (mapping == nullptr || GetSegmentName(mapping) != name) return nullptr;
+  // It may be this daemon's, which a new one must not replace.
+  if (mapping == nullptr)
+    return MakeFileError("attach", DescribeSegment(attributes.shm_perm.__key));
+  if (GetSegmentName(mapping) != name) return SegmentMapping();
   // IPC_SET updates shm_ctime. A daemon of release 0.6.0 removes the oldest segments beyond 512.
   shmctl(id, IPC_SET, &attributes);
   return mapping;
@@ -76,7 +81,8 @@ SegmentMapping AttachNamedSegment(int id, const std::string& name, size_t segmen
 
 // Returns null if no segment has `name`. Sets `id`, and `key` to that of the segment, or else to a
 // free key or 0.
-SegmentMapping FindSegment(const std::string& name, size_t segment_size, int& id, key_t& key) {
+StatusOr<SegmentMapping> FindSegment(const std::string& name, size_t segment_size, int& id,
+                                     key_t& key) {
   const uint64_t hash =
       XXH3_64bits_withSeed(name.data(), name.size(), geteuid()) >> (64 - kSegmentKeyHashBits);
   key_t free_key = 0;
@@ -85,10 +91,11 @@ SegmentMapping FindSegment(const std::string& name, size_t segment_size, int& id
           static_cast<key_t>((hash + index) % (uint64_t{1} << kSegmentKeyHashBits));
     id = shmget(key, 0, 0);
     if (id < 0 && free_key == 0) free_key = key;
-    if (SegmentMapping mapping = AttachNamedSegment(id, name, segment_size)) return mapping;
+    StatusOr<SegmentMapping> mapping = AttachNamedSegment(id, name, segment_size);
+    if (!mapping.ok() || *mapping != nullptr) return mapping;
   }
   key = free_key;
-  return nullptr;
+  return SegmentMapping();
 }
 
 // Also sets `id`.
@@ -96,7 +103,7 @@ StatusOr<SegmentMapping> CreateSegment(const std::string& name, size_t segment_s
                                        int& id) {
   if (free_key == 0)
     return absl::ResourceExhaustedError("no key of a shared memory segment is free");
-  const std::string description = fmt::format("shared memory segment {:#x}", free_key);
+  const std::string description = DescribeSegment(free_key);
   id = shmget(free_key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
   if (id < 0 && (errno == ENOSPC || errno == EINVAL)) {
     return absl::ResourceExhaustedError(fmt::format(
@@ -125,11 +132,11 @@ StatusOr<SegmentMapping> OpenSegment(std::string_view cluster_id, const std::str
   const std::string cluster_name = fmt::format("{}{} {:x}\n{}", kSegmentNamePrefix, layout,
                                                HashClusterId(cluster_id), config_path);
   key_t key = 0;
-  SegmentMapping mapping = FindSegment(cluster_name, segment_size, id, key);
+  PETAL_ASSIGN_OR_RETURN(SegmentMapping mapping, FindSegment(cluster_name, segment_size, id, key));
   if (mapping == nullptr) {
     const key_t free_cluster_key = key;
     const std::string name = fmt::format("{}{}\n{}", kSegmentNamePrefix, layout, config_path);
-    mapping = FindSegment(name, segment_size, id, key);
+    PETAL_ASSIGN_OR_RETURN(mapping, FindSegment(name, segment_size, id, key));
     if (mapping == nullptr) return CreateSegment(name, segment_size, key, id);
     const uint64_t cluster_hash = GetClusterHash(mapping);
     if (cluster_hash != 0 && cluster_hash != HashClusterId(cluster_id))

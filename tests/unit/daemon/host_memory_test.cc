@@ -1,5 +1,6 @@
 #include "daemon/host_memory.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -30,6 +31,22 @@ class HostMemoryTest : public TemporaryDirectoryTest {
 
   HostMemory OpenClusterMemory(const std::string& cluster_id) {
     return HostMemory::Open(cluster_id, GetDirectory() / "node.toml", "test 1", kMiB).value();
+  }
+
+  StatusOr<HostMemory> OpenLargeMemory() {
+    return HostMemory::Open("cluster", GetDirectory() / "large.toml", "test 1", 64 * kMiB);
+  }
+
+  // Returns the result of OpenLargeMemory with only 32 MiB of free address space.
+  Status OpenBeyondAddressLimit() {
+    rlimit limit{};
+    EXPECT_EQ(getrlimit(RLIMIT_AS, &limit), 0);
+    const uint64_t page_count = std::stoull(ReadFile("/proc/self/statm").value());
+    const rlimit reduced_limit{page_count * getpagesize() + 32 * kMiB, limit.rlim_max};
+    EXPECT_EQ(setrlimit(RLIMIT_AS, &reduced_limit), 0);
+    Status status = OpenLargeMemory().status();
+    EXPECT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+    return status;
   }
 
   static uint8_t& GetLastByte(const HostMemory& memory) { return memory.GetBytes()[kMiB - 1]; }
@@ -127,19 +144,19 @@ TEST_F(HostMemoryTest, ContentSurvivesBesideManyStoppedDaemons) {
 
 TEST_F(HostMemoryTest, FailedAttachmentsUseUpNoKey) {
   RunInIpcNamespace([this] {
-    const auto open_memory = [this] {
-      return HostMemory::Open("cluster", GetDirectory() / "large.toml", "test 1", 64 * kMiB)
-          .status();
-    };
-    rlimit limit{};
-    ASSERT_EQ(getrlimit(RLIMIT_AS, &limit), 0);
-    const uint64_t page_count = std::stoull(ReadFile("/proc/self/statm").value());
-    const rlimit reduced_limit{page_count * getpagesize() + 32 * kMiB, limit.rlim_max};
-    ASSERT_EQ(setrlimit(RLIMIT_AS, &reduced_limit), 0);
     for (int count = 0; count < 10; ++count)
-      EXPECT_THAT(GetMessage(open_memory()), testing::HasSubstr("cannot attach"));
-    ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
-    EXPECT_EQ(open_memory(), absl::OkStatus());
+      EXPECT_THAT(GetMessage(OpenBeyondAddressLimit()), testing::HasSubstr("cannot attach"));
+    EXPECT_EQ(OpenLargeMemory().status(), absl::OkStatus());
+  });
+}
+
+// A transient failure must not start the daemon on a new, empty segment.
+TEST_F(HostMemoryTest, SegmentThatCannotBeAttachedIsNotReplaced) {
+  RunInIpcNamespace([this] {
+    shmid_ds attributes{};
+    ASSERT_EQ(shmctl(OpenLargeMemory().value().GetId(), IPC_STAT, &attributes), 0);
+    EXPECT_THAT(GetMessage(OpenBeyondAddressLimit()),
+                testing::HasSubstr(fmt::format("{:#x}", attributes.shm_perm.__key)));
   });
 }
 
