@@ -23,7 +23,7 @@ once its heartbeat had timed out, after 2 s. For that time, a gateway with such 
 
 - A hello now declares its tunnel; a relay was already visible. For such a session, `FailureDetector` pings the server on a new direct connection while the peers probe it.
   An answer keeps the server up, so writes wait for it. If the server's host accepts the connection, the verdict waits up to 2 s for the handshake. A failed session causes a new round on the direct path.
-- A server before 0.7.0 does not declare its tunnel. It gets the same ping if fewer than two other servers are usable, so only the leader needs the fix.
+- A server before 0.7.0 does not declare its tunnel. It gets the same ping if fewer than two other servers are usable, so the leader alone fixes the case above.
 - `LeaderLink::WatchIndirectSession` asks the leader directly after 0.6 s of silence, and ends the session if the leader answers.
 
 | alternative | result |
@@ -37,6 +37,13 @@ once its heartbeat had timed out, after 2 s. For that time, a gateway with such 
 is declared down after 2 s instead of 0.2 s, and writes without a spare wait that long. Each probe of a late indirect session costs the leader a connection attempt. The hello has a new field, which older nodes ignore.
 
 A new connection gets only `probe_timeout`, including its handshake, if the server has no session or may be in an undeclared tunnel. The wait would otherwise delay the ordinary failover from a paused server.
+
+**On real processes.** An independent tester (a model) of the fix saw writes with one copy in 16 of 16 trials before it, and in none of 22 with it. It found two more things:
+
+- **Open during an upgrade.** The leader counts the usable servers only when its probe starts. If a third server fails within the next 2 s, a server before 0.7.0 in an undeclared tunnel is already down, and writes get one copy
+  until it registers directly. No fix was tried: a direct ping of every late server of an older release would cost the overloaded leader a handshake each. The expected failure is `KnownBugUndeclaredTunnelAdmitsAWriteWithOneCopy`.
+- **A further cost.** Behind a firewall that blocks only a server's own connections to the metadata servers, the leader's ping succeeds, but the server cannot register. If it also loses its tunnel and only one other server is left,
+  writes wait 15 to 17 s instead of having one copy at once.
 
 **Test.** `silent_path_test.cc` runs each case with a tunnel and with a relay. Without the fix, its ten cases in `SilentPath...` suites that expect a write to wait fail. The others bound the failover from a server that is
 powered off, paused or killed, and end a relay during the probe.

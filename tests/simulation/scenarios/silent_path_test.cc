@@ -1,6 +1,7 @@
 // The silence of a session in a tunnel or a relay admits no write with one copy while the direct
 // path to the leader works. See journal/bugs/silent-tunnel-hides-server.md.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -15,8 +16,8 @@ enum class SessionRoute { kTunnel, kRelay };
 
 class SilentPathScenario : public MirrorScenario {
  protected:
-  explicit SilentPathScenario(const ClusterOptions& options = {})
-      : MirrorScenario({.storage_count = 2, .cluster = options}) {}
+  explicit SilentPathScenario(const ClusterOptions& options = {}, size_t storage_count = 2)
+      : MirrorScenario({.storage_count = storage_count, .cluster = options}) {}
 
   std::string GetLeaderName() { return cluster_.FindLeader()->GetName(); }
 
@@ -164,6 +165,28 @@ TEST_P(SilentPathDuringUpgradeTest, WriteWaitsWhileTheDirectPathToTheLeaderWorks
   ASSERT_NO_FATAL_FAILURE(OpenNeedlessIndirectSession(GetParam()));
   CutOtherLinks(*right_);
   ExpectWriteWaitsUntilPartitionEnds();
+}
+
+// The test calls CheckSafety itself, because it expects a violation.
+class ThirdServerDuringUpgradeTest : public SilentPathScenario {
+ protected:
+  ThirdServerDuringUpgradeTest()
+      : SilentPathScenario({.max_feature_level = kFeatureLevelV06}, /*storage_count=*/3) {}
+  void TearDown() override {}
+};
+
+TEST_F(ThirdServerDuringUpgradeTest, KnownBugUndeclaredTunnelAdmitsAWriteWithOneCopy) {
+  ASSERT_NO_FATAL_FAILURE(OpenNeedlessIndirectSession(SessionRoute::kTunnel));
+  ASSERT_OK(cluster_.CheckSafety());
+  CutOtherLinks(*right_);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_) node.PowerOff();
+  }
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock));
+  simulation_.RunFor(5s);
+  const Status safety = cluster_.CheckSafety();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(safety, absl::OkStatus()),
+                          "P1/P7: block 0 was durable on 1 of 2 servers");
 }
 
 const auto kSessionRoutes = ::testing::Values(SessionRoute::kTunnel, SessionRoute::kRelay);
