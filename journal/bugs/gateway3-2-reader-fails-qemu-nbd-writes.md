@@ -27,6 +27,6 @@ The owner can still write after the open, and a version has no time, so the gate
 `status` reports it. The expected failure is `test_proxy_writes_after_it_has_opened_a_shared_disk_in_an_outage`.
 
 **Cost.** A proxy's writes still fail where another client has written, until it is restarted. That includes the destination of a live migration between two `qemu-storage-daemon` processes.
-The rule for other gateways can refuse too much: it also counts a flatten, and a write through this gateway in a generation that ended before a heartbeat verified it.
+The rule for other gateways can refuse too much: it also counts a flatten. Until [proxy5-2](proxy5-2-local-write-refuses-segment.md), it counted a write through this gateway in a generation that ended before a heartbeat verified it.
 
 **Tests.** `test_proxy_writes_beside_readers`, which replaces the expected failure, and `test_status_reports_a_refusal_until_the_proxy_exits`.

@@ -60,6 +60,7 @@ std::vector<pb::ConnectedClient> ClientRecords::ListClients(const std::string& a
 
 bool ClientRecords::RemoveAttachment(const std::string& attachment) const {
   ProxyRegistry proxies(GetProxyDirectory(attachment), /*disk=*/{});
+  if (!proxies.LoadRecords().ok()) return false;
   proxies.RemoveExitedProcesses();
   if (!proxies.IsEmpty()) return false;
   std::error_code error;

@@ -26,8 +26,9 @@ class ClientRecords {
     return directory_ / attachment / "proxies";
   }
 
-  // Returns false, and keeps the attachment's files, while a process with a ProxyRecord runs. The
-  // attachment can return, as when another gateway process has had this one's name for a while.
+  // Returns false, and keeps the attachment's files, while a process with a ProxyRecord runs, or
+  // the records cannot be read. The attachment can return, as when another gateway process has had
+  // this one's name for a while.
   bool RemoveAttachment(const std::string& attachment) const;
   std::vector<std::string> ListAttachments() const;
 

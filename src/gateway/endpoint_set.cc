@@ -32,8 +32,13 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   }
 
   bool AdmitsClients() const {
-    return disk != nullptr && !client->GetHeldNames().contains(disk->GetName());
+    return disk != nullptr && !NeedsProxyRecords() &&
+           !client->GetHeldNames().contains(disk->GetName());
   }
+
+  // Without the records, no client may write: a proxy's abandoned write would be admitted, and
+  // another client's write would not be recorded.
+  bool NeedsProxyRecords() const { return proxies == nullptr && !disk->IsReadOnly(); }
 
   std::vector<std::string> ListDisks() const override {
     if (disk == nullptr) return {};
@@ -53,7 +58,7 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   const Client* client = nullptr;
   // Null after Close.
   std::shared_ptr<Disk> disk;
-  // Null for a snapshot.
+  // Null for a snapshot, and until LoadProxyRecords succeeds.
   std::shared_ptr<ProxyRegistry> proxies;
   std::unique_ptr<Listener> listener;
   // Owned by `listener`.
@@ -175,10 +180,16 @@ void EndpointSet::AddEndpoints(Client& client) {
     endpoint->client = &client;
     endpoint->disk = client.FindDisk(name);
     ended_attachments_.erase(endpoint->GetQualifiedName());
-    if (endpoint->disk->IsReadOnly()) continue;
-    endpoint->proxies = std::make_shared<ProxyRegistry>(
-        client_records_.GetProxyDirectory(endpoint->GetQualifiedName()), endpoint->disk);
   }
+}
+
+Status EndpointSet::LoadProxyRecords(Endpoint& endpoint) {
+  if (!endpoint.NeedsProxyRecords()) return absl::OkStatus();
+  auto proxies = std::make_shared<ProxyRegistry>(
+      client_records_.GetProxyDirectory(endpoint.GetQualifiedName()), endpoint.disk);
+  PETAL_RETURN_IF_ERROR(proxies->LoadRecords());
+  endpoint.proxies = std::move(proxies);
+  return absl::OkStatus();
 }
 
 void EndpointSet::SaveState(SavedFiles& files, pb::SavedGateway& saved) const {
@@ -192,6 +203,9 @@ void EndpointSet::SaveState(SavedFiles& files, pb::SavedGateway& saved) const {
 Status EndpointSet::RestoreState(const pb::SavedGateway& saved, ReceivedFiles& files,
                                  Client& client) {
   AddEndpoints(client);
+  for (const auto& [name, endpoint] : endpoints_) {
+    PETAL_RETURN_IF_ERROR(LoadProxyRecords(*endpoint));
+  }
   for (const auto& [name, file] : saved.endpoint_listener_files()) {
     PETAL_RETURN_IF_ERROR(AcceptConnections(*endpoints_.at(name), files.TakeFile(file)));
   }
@@ -265,7 +279,7 @@ bool EndpointSet::HasOwnSocket(const pb::Attachment& attachment) const {
 
 void EndpointSet::OpenSockets() {
   for (const auto& [name, endpoint] : endpoints_) {
-    if (endpoint->listener != nullptr || !HasOwnSocket(endpoint->attachment)) continue;
+    if (endpoint->listener != nullptr) continue;
     const Status old_status = std::exchange(endpoint->listen_status, OpenSocket(*endpoint));
     if (endpoint->listen_status.ok()) continue;
     if (old_status.ok()) {
@@ -276,6 +290,8 @@ void EndpointSet::OpenSockets() {
 }
 
 Status EndpointSet::OpenSocket(Endpoint& endpoint) {
+  PETAL_RETURN_IF_ERROR(LoadProxyRecords(endpoint));
+  if (!HasOwnSocket(endpoint.attachment)) return absl::OkStatus();
   PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, sockets_.Listen(endpoint.attachment));
   return AcceptConnections(endpoint, std::move(socket));
 }

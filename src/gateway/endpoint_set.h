@@ -68,13 +68,15 @@ class EndpointSet {
   struct Endpoint;
 
   void AddEndpoints(Client& client);
+  // Has no effect if `endpoint` has its records, or needs none.
+  Status LoadProxyRecords(Endpoint& endpoint);
   std::vector<pb::ConnectedClient> ListConnectedClients(const Endpoint& endpoint) const;
   void RecordClient(const std::string& disk_name, const pb::ConnectedClient& client,
                     bool is_connected);
   // Carries out `disk resize --reconnect`. NBD tells a client the size only in its negotiation.
   void CloseResizedConnections(const Client& client);
   bool HasOwnSocket(const pb::Attachment& attachment) const;
-  // Retries periodically while a socket fails.
+  // Retries periodically while a socket fails, or LoadProxyRecords does.
   void OpenSockets();
   Status OpenSocket(Endpoint& endpoint);
   Status AcceptConnections(Endpoint& endpoint, FileDescriptor socket);

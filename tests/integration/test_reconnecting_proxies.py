@@ -16,7 +16,8 @@ import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from local_cluster import MIB, PETAL_BINARY, LocalCluster, run_checked, run_process, wait_until
+from local_cluster import (MIB, PETAL_BINARY, LocalCluster, get_release_binary, run_checked,
+                           run_process, wait_until)
 from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path
 from raw_nbd import SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 from test_abandoned_requests import NEW_BLOCK, OLD_BLOCK
@@ -111,6 +112,25 @@ def test_proxy_writes_beside_readers(new_cluster, uri, uses_second_gateway):
                 write_all_segments(proxy_uri)
         assert reader.returncode == 0
         assert "proxy_writes_refused" not in list_problem_kinds(new_cluster)
+
+
+def test_proxy_writes_after_a_local_writer_and_a_reader_on_another_gateway(
+        new_cluster: LocalCluster, uri: str) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (_, proxy_uri):
+        # The reader ends each generation of gateway-0 early, often between two heartbeats.
+        with subprocess.Popen(["qemu-img", "bench", "-f", "raw", "-d", "1", "-c", "1000000000",
+                               attach_second_gateway(new_cluster)]) as reader:
+            try:
+                writes = [f"--cmd=write {offset} {BLOCK_SIZE}" for offset in OFFSETS]
+                run_checked("qemu-io", "-f", "raw", *writes, uri)
+                assert reader.poll() is None
+            finally:
+                reader.kill()
+        with connect_nbd(proxy_uri) as handle:
+            for offset in OFFSETS:
+                handle.pwrite(NEW_BLOCK, offset + BLOCK_SIZE)
+            with pytest.raises(nbd.Error):
+                handle.pwrite(OLD_BLOCK, 0)
 
 
 def test_idle_proxy_writes_after_restarts(new_cluster, uri):
@@ -227,6 +247,54 @@ def test_empty_record_refuses_every_write(new_cluster, uri):
         new_cluster.manage("start-node", "gateway-0")
         with connect_nbd(proxy_uri) as handle, pytest.raises(nbd.Error):
             handle.pwrite(OLD_BLOCK, 0)
+
+
+@pytest.mark.parametrize("operation", ["list", "open"])
+def test_gateway_serves_no_client_until_it_has_read_the_records(
+        new_cluster: LocalCluster, uri: str, operation: str) -> None:
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        with delay_write(proxy, proxy_uri):
+            with connect_nbd(uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            new_cluster.stop_node("gateway-0")
+            [record_path] = new_cluster.directory.glob(f"gateway-0/**/proxies/{proxy.pid}-*")
+            path = record_path.parent if operation == "list" else record_path
+            original_path = path.rename(path.with_name("original"))
+            # Opening it fails with ELOOP, also for root.
+            path.symlink_to(path.name)
+            new_cluster.manage("start-node", "gateway-0")
+            wait_until(lambda: f"cannot {operation} " in new_cluster.read_log("gateway-0"),
+                       "the gateway logs the error")
+            assert run_process("nbdinfo", "--size", uri).returncode != 0
+            # The path must never be absent.
+            link_path = path.with_name("link")
+            link_path.symlink_to(original_path.name)
+            link_path.rename(path)
+            wait_until(lambda: run_process("nbdinfo", "--size", uri).returncode == 0,
+                       "the gateway serves the disk")
+        assert read_first_block(uri) == NEW_BLOCK
+        with connect_nbd(proxy_uri) as handle:
+            handle.pwrite(NEW_BLOCK, BLOCK_SIZE)
+
+
+@pytest.mark.parametrize("interrupt", [None, hand_over_gateway, restart_gateway])
+def test_proxy_connection_from_the_previous_release_gets_a_record(
+        new_cluster: LocalCluster, interrupt: Callable[[LocalCluster], None] | None) -> None:
+    run_checked(get_release_binary("0.6.0"), "cluster", "up", "--dir", new_cluster.directory,
+                "--base-port", new_cluster.base_port, "--servers", 3)
+    uri = new_cluster.create_attached_disk("disk", DISK_SIZE)
+    with run_reconnecting_qemu_nbd(new_cluster, uri) as (proxy, proxy_uri):
+        write_all_segments(proxy_uri)
+        hand_over_gateway(new_cluster)
+        write_all_segments(proxy_uri)
+        with delay_write(proxy, proxy_uri):
+            with connect_nbd(uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            if interrupt is not None:
+                interrupt(new_cluster)
+        assert read_first_block(uri) == NEW_BLOCK
+        with connect_nbd(proxy_uri) as handle:
+            handle.pwrite(NEW_BLOCK, BLOCK_SIZE)
 
 
 def get_record_directory(cluster, uri):

@@ -118,6 +118,7 @@ bool ConnectionFence::OverlapsForeignRequest(uint64_t offset, uint64_t length) c
 }
 
 bool ConnectionFence::MayFollowOtherGateway(uint32_t segment, Time time) {
+  if (proxies_.registry != nullptr) proxies_.registry->VerifySegmentInAllRecords(segment);
   if (proxies_.record == nullptr) return is_direct_ || time <= start_time_;
   return proxies_.registry->VerifySegment(*proxies_.record, segment);
 }

@@ -91,6 +91,8 @@ class NbdServer::Connection final : public StreamHandler {
   }
 
   void ResumeRestoredRequests() {
+    // The record is new if the predecessor was 0.6.0. ProxyRegistry::UpdateRecords retries.
+    if (proxies_.record != nullptr) proxies_.record->Save();
     if (transmission_) transmission_->ResumeRestoredRequests();
   }
 
@@ -252,8 +254,12 @@ class NbdServer::Connection final : public StreamHandler {
     const StatusOr<ProcessInfo> process = InspectProcess(client_.pid());
     if (server_.find_proxy_registry_)
       proxies_.registry = server_.find_proxy_registry_(disk->GetName());
-    const bool may_need_record = proxies_.registry != nullptr && !features.is_direct;
+    // A handover from 0.6.0 passes the connection of a proxy as direct.
+    const bool may_need_record =
+        proxies_.registry != nullptr &&
+        !(features.is_direct && server_.resources_.limits.allows_multi_conn);
     if (may_need_record && process.ok() && process->IsQemuProxy()) {
+      features.is_direct = false;
       proxy_process_ = {client_.pid(), process->start_time};
       proxies_.record = proxies_.registry->AddConnection(*proxy_process_, max_proxy_node_count);
     }

@@ -23,13 +23,16 @@ void ProxyRecord::Initialize(std::span<const SegmentHistory> histories) {
     verified_generations_[segment] = histories[segment].settled_generation;
 }
 
-void ProxyRecord::Load() {
-  const std::string content = ReadFile(path_).value_or("");
+Status ProxyRecord::Load() {
+  const StatusOr<std::string> result = ReadFile(path_);
+  if (!result.ok() && !absl::IsNotFound(result.status())) return result.status();
+  const std::string content = result.value_or("");
   if (content.size() < sizeof(Entry)) foreign_writes_.Add(0, kAllBytes);
   // The write of a partial entry was never submitted.
   for (ByteSpan rest = AsBytes(content); rest.size() >= sizeof(Entry);
        rest = rest.subspan(sizeof(Entry)))
     ApplyEntry(LoadStruct<Entry>(rest));
+  return absl::OkStatus();
 }
 
 bool ProxyRecord::Save() {

@@ -23,8 +23,8 @@ class ProxyRecord {
 
   // Starts a new record, from the history of each segment. It does not yet create the file.
   void Initialize(std::span<const SegmentHistory> histories);
-  // A file that is empty or unreadable refuses every write.
-  void Load();
+  // A file that is empty or absent refuses every write. Fails if the file cannot be read.
+  Status Load();
   // Brings the file up to date, or else creates it empty. Returns false if there is still no file.
   bool Save();
   void RemoveFile();

@@ -4,23 +4,30 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <vector>
 
 #include "gateway/connected_client.h"
+#include "runtime/files.h"
 
 namespace petal {
 
-ProxyRegistry::ProxyRegistry(std::filesystem::path directory, std::weak_ptr<const Disk> disk)
-    : directory_(std::move(directory)), disk_(std::move(disk)) {
+Status ProxyRegistry::LoadRecords() {
   std::error_code error;
-  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
-    const std::vector<std::string> fields = absl::StrSplit(file.path().filename().string(), '-');
+  for (std::filesystem::directory_iterator file(directory_, error), end; !error && file != end;
+       file.increment(error)) {
+    const std::vector<std::string> fields = absl::StrSplit(file->path().filename().string(), '-');
     uint32_t pid = 0;
     if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &pid)) continue;
-    auto record = std::make_shared<ProxyRecord>(file.path());
-    record->Load();
+    auto record = std::make_shared<ProxyRecord>(file->path());
+    PETAL_RETURN_IF_ERROR(record->Load());
     proxies_[{pid, fields[1]}] = {.record = std::move(record), .max_node_count = 1};
   }
+  if (!error || error == std::errc::no_such_file_or_directory ||
+      error == std::errc::not_a_directory)
+    return absl::OkStatus();
+  errno = error.value();
+  return MakeFileError("list", directory_);
 }
 
 std::shared_ptr<ProxyRecord> ProxyRegistry::AddConnection(const ProcessKey& process,
@@ -57,6 +64,10 @@ void ProxyRegistry::RecordWrite(const ProxyRecord* writer, uint64_t offset, uint
 bool ProxyRegistry::VerifySegment(ProxyRecord& record, uint32_t segment) const {
   const std::shared_ptr<const Disk> disk = disk_.lock();
   return disk != nullptr && record.VerifySegment(segment, disk->GetSegmentHistory(segment));
+}
+
+void ProxyRegistry::VerifySegmentInAllRecords(uint32_t segment) const {
+  for (const auto& [process, proxy] : proxies_) VerifySegment(*proxy.record, segment);
 }
 
 void ProxyRegistry::RemoveExitedProcesses() {

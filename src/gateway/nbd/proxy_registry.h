@@ -20,8 +20,12 @@ class ProxyRegistry {
   // A pid, and the ProcessInfo::start_time.
   using ProcessKey = std::pair<uint32_t, std::string>;
 
-  // Loads the records that earlier gateway processes have left in `directory`.
-  ProxyRegistry(std::filesystem::path directory, std::weak_ptr<const Disk> disk);
+  ProxyRegistry(std::filesystem::path directory, std::weak_ptr<const Disk> disk)
+      : directory_(std::move(directory)), disk_(std::move(disk)) {}
+
+  // Loads the records that earlier gateway processes have left in the directory, which may be
+  // absent. Call it first, and discard the registry if it fails.
+  Status LoadRecords();
 
   // Returns the record of `process`, which may be new and unsaved. It changes no file. For a
   // connection from a handover, `max_node_count` is the predecessor's GetMaxNodeCount.
@@ -38,6 +42,9 @@ class ProxyRegistry {
   void RecordWrite(const ProxyRecord* writer, uint64_t offset, uint64_t length);
   // See ProxyRecord::VerifySegment.
   bool VerifySegment(ProxyRecord& record, uint32_t segment) const;
+  // Verifies `segment` in every record. Call it before any connection's write is sent, because
+  // after a change of owner the segment's history no longer shows which gateway wrote.
+  void VerifySegmentInAllRecords(uint32_t segment) const;
 
   // Removes the records of exited processes, and verifies the segments of the others, so that a
   // later gateway process does not take this one's writes for another gateway's.
