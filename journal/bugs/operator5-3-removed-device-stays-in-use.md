@@ -14,7 +14,14 @@ Waiting for every released device was rejected: a dead one with replicas stays o
 
 **Cost.** The command returns later, by the time until the device is closed. The leader and the storage server must both run 0.7.0.
 
-**Test.** `DeviceChangeTest.DrainedDeviceIsClosedWhenItsRemovalReturns` and `RemovalOfAHungDrainedDeviceReturns`.
+**A regression.** An independent tester (a model) of the fix hung a device only at its removal, which then never returned. Such a device now counts as closed after `device_timeout`.
+
+**Still open,** from the same tester. Neither loses data, and no fix was tried.
+
+- The removal of a server's last device can return a few milliseconds before it is closed. It ends the thread's session, and the leader awaits a reconnection only for a server with other stores.
+- For a removed device that is still in `devices`, the command that `status` advises closes it, but exits with 1. Its repetition after the closed session finds no such device.
+
+**Test.** `DeviceChangeTest.DrainedDeviceIsClosedWhenItsRemovalReturns`, `RemovalOfAHungDrainedDeviceReturns` and `RemovalReturnsIfTheDeviceHangsOnlyThen`.
 
 ## A device that is removed in its server's absence rejoins (open)
 

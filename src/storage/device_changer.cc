@@ -132,8 +132,12 @@ void DeviceChanger::RetireStore(LocalStore& store, const std::string& reason) {
 // Closing a device waits for its operations, so a hung one would block the thread.
 Task<> DeviceChanger::CloseWhenIdle(LocalStore& store, Callback on_closed) {
   ClosableDevice& device = *store.GetDevice().closable_layer;
-  while (store.GetMonitor().HasPendingOperation() || device.HasPendingOperation())
+  const Time deadline = loop_.GetTime() + store.GetContext().node.GetTiming().device_timeout;
+  while (store.GetMonitor().HasPendingOperation() || device.HasPendingOperation()) {
+    // It has failed since it was stopped, and its label must be free for a replacement.
+    if (on_closed && loop_.GetTime() >= deadline) std::exchange(on_closed, nullptr)();
     co_await Sleep(loop_, kIdlePollInterval);
+  }
   device.Close();
   spdlog::info("device {} is closed", store.GetDevice().label);
   if (on_closed) on_closed();

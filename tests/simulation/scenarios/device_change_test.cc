@@ -87,6 +87,14 @@ TEST_P(DeviceChangeTest, RemovalOfAHungDrainedDeviceReturns) {
   EXPECT_EQ(DescribeDevice("drive-0").state(), "");
 }
 
+TEST_P(DeviceChangeTest, RemovalReturnsIfTheDeviceHangsOnlyThen) {
+  ASSERT_OK(cluster_.CallAdmin("drain_device", kFirstDevice));
+  ASSERT_NO_FATAL_FAILURE(WaitUntilDrained());
+  GetStorage(0).GetDrives()[0]->SetHung(true);
+  ASSERT_OK(cluster_.CallAdmin("remove_server", kFirstDevice, 10s));
+  EXPECT_EQ(DescribeDevice("drive-0").state(), "");
+}
+
 TEST_P(DeviceChangeTest, KnownBugDeviceThatIsRemovedWhileItsServerIsDownRejoins) {
   ASSERT_OK(GetLoad().Stop());
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(GetParam() - 1);
