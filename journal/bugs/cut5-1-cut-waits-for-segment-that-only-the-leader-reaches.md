@@ -1,4 +1,4 @@
-# A cut held a disk's requests behind a segment that only the leader reached
+# A cut held a disk's requests behind a segment that only the leader reached (open)
 
 **Found by** an independent tester (a model) of the fix of seed 11201554, on real processes.
 
@@ -7,8 +7,9 @@ of the disk until its `--timeout`, or until the partition ended if the command w
 
 **Cause.** `SnapshotWatchdog` aborted a cut only if the leader found a segment unavailable. The cut waits for the owner, which can have other paths.
 
-**Fix.** The owner's heartbeats already list its stuck segments. If they list one segment for 0.4 s of one cut, the leader aborts that cut, and postpones the disk's snapshots until they no longer list it
-(`BlockedCutDetector`). No message changes, so it needs no feature level. In the tester's script, the write now waits 0.7 s and the read 1.0 s, also if the command is killed.
+**Built, and reverted** (`a0645d6e`). The owner's heartbeats list its stuck segments. If they listed one for 0.4 s of one cut, the leader aborted that cut, and postponed the disk's snapshots until they no longer did.
+In the tester's script, the write then waited 0.7 s and the read 1.0 s. But a second tester found that a segment also counts as stuck behind a link that is only busy. Without any fault, and with 32 MiB of writes in flight on
+100 Mbit/s, `snapshot create` then failed at a timeout of 20 s, where it had taken 5 s. That needs only plain use, so it was worse. A fix must tell a busy link from a silent one, and count only segments with a write below the cut.
 
 **Rejected**, without a trial:
 
@@ -16,7 +17,4 @@ of the disk until its `--timeout`, or until the partition ended if the command w
 - Postponing whenever a segment is stuck. A cut that needs no write of that segment succeeds at once, and still does.
 - An abort by the owner alone. A successor process would have to know that the held writes were released, or it would commit the snapshot.
 
-**Cost.** A snapshot whose cut meets such a stall starts again, up to one heartbeat after the stall ends. The abort follows the second heartbeat that lists the segment, so at the default interval it can
-come 1.5 s after a silent partition begins. An owner without any path to a leader learns of no abort, as before.
-
-**Tests.** `OwnerBlockedSnapshotTest.SnapshotIsPostponedUntilThePartitionEnds` and `ReadOvertakesAWriteAfterTheCommandIsKilled`, and their control `StuckSegmentWithoutWritesPostponesNoSnapshot`.
+**Tests.** The expected failures `OwnerBlockedSnapshotTest.KnownBugCutHoldsWritesUntilThePartitionEnds` and `KnownBugCutHoldsAReadAfterTheCommandIsKilled`, and their control `StuckSegmentWithoutWritesPostponesNoSnapshot`.

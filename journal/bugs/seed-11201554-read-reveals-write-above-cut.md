@@ -22,6 +22,6 @@ another segment. That was prevented only for the cut of a snapshot group.
 **Rejected.** The first guess was that the checker is too strict, because P5 and the rules for a snapshot's content each allow this history. But the documents name one instant for both, so the checker is unchanged.
 
 **Cost.** Such a read waits until the cut is complete or aborted, like a read behind any other write above the cut. The leader aborts a cut within 0.5 s of finding a segment unavailable.
-At first that left the wait unbounded if only the owner could not reach the segment; see [cut5-1](cut5-1-cut-waits-for-segment-that-only-the-leader-reaches.md).
+The wait is unbounded if only the owner cannot reach the segment; see [cut5-1](cut5-1-cut-waits-for-segment-that-only-the-leader-reaches.md).
 
 **Tests.** `ReadDuringCutTest.ReadDoesNotOvertakeAWriteAboveTheCut`, at feature level 4, and its control `ReadOvertakesAWriteBelowTheCut`.

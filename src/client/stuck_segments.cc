@@ -4,11 +4,11 @@
 #include <vector>
 
 #include "protocol/conversions.h"
-#include "protocol/stuck_segment_limit.h"
 
 namespace petal {
 namespace {
 
+constexpr size_t kMaxBusyCount = 256;
 // A request may wait for such a segment's lease before it is passed to the segment.
 constexpr size_t kMaxIdleCount = 32;
 
@@ -34,7 +34,7 @@ void AddStuckSegments(std::map<DiskId, DiskSession>& sessions, EventLoop& loop,
       if (segment.IsStuck()) (segment.HasRequests() ? busy_ids : idle_ids).push_back({disk, index});
     }
   }
-  AddSample(busy_ids, kMaxBusyStuckSegmentCount, loop, heartbeat);
+  AddSample(busy_ids, kMaxBusyCount, loop, heartbeat);
   AddSample(idle_ids, kMaxIdleCount, loop, heartbeat);
 }
 

@@ -369,7 +369,6 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     for (const pb::SegmentId& segment : request.gateway_heartbeat().stuck_segments()) {
       if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
     }
-    snapshot_watchdog_.RecordHeartbeat(*session, request.gateway_heartbeat());
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
     pb::Response response = BuildHeartbeatResponse(servers_, request.gateway_heartbeat());
     *response.mutable_server_reachability() = BuildServerReachability(

@@ -78,8 +78,7 @@ class Leader final : private StateObserver {
   SpaceBroker space_broker_{context_, servers_, membership_};
   ProblemFinder problem_finder_;
   AdminService admin_;
-  SnapshotWatchdog snapshot_watchdog_{context_, admin_.GetReporter(),
-                                      admin_.GetBlockedCutDetector()};
+  SnapshotWatchdog snapshot_watchdog_{context_, admin_.GetReporter()};
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;

@@ -529,11 +529,6 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
     if (!reporter_.IsAvailable(*disk)) {
       co_return absl::UnavailableError("the disk has an unavailable segment; check `petal status`");
     }
-    if (blocked_cuts_.IsBlocked(disk->record.id())) {
-      co_return absl::UnavailableError(fmt::format(
-          "the snapshot waits for a segment that gateway \"{}\" cannot write; check `petal status`",
-          disk->record.owner()));
-    }
   }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
   // The members of a group finish together.

@@ -5,7 +5,6 @@
 #include "metadata/leader/admin/device_service.h"
 #include "metadata/leader/admin/disk_creator.h"
 #include "metadata/leader/admin/disk_recoverer.h"
-#include "metadata/leader/sessions/blocked_cut_detector.h"
 
 namespace petal {
 
@@ -29,7 +28,6 @@ class AdminService {
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
   StatusReporter& GetReporter() { return reporter_; }
-  BlockedCutDetector& GetBlockedCutDetector() { return blocked_cuts_; }
 
  private:
   // As Dispatch, for a request that has a --request-id.
@@ -72,7 +70,6 @@ class AdminService {
   StatusReporter reporter_;
   DiskRecoverer recoverer_;
   DeviceService devices_{context_, monitor_, servers_, membership_, reporter_};
-  BlockedCutDetector blocked_cuts_{context_, gateways_};
 };
 
 }  // namespace petal
