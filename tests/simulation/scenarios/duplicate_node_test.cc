@@ -102,9 +102,10 @@ TEST_F(SharedAddressTest, ServerWhoseDeviceChangesPortsBehindAPartitionKeepsItsA
   original_.RestoreImage(copy_.SaveImage());
   PartitionOriginalFromLeader();
   original_.Start();
-  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
   EXPECT_THAT(DescribeDevices(), ::testing::HasSubstr(original_.GetAddress() + " up"));
   EXPECT_THAT(DescribeLabels(), ::testing::HasSubstr("drive-1 up"));
+  GetStorage(1).PowerOff();
   ASSERT_OK(ReadDisk());
 }
 
@@ -150,6 +151,15 @@ TEST_F(SharedAddressTest, KnownBugCopyThatStartsDuringARestartEvictsTheOriginal)
   StartCopyWithOriginalAddress();
   ASSERT_EQ(DescribeLabels(), "drive-0 down");
   RestartOriginalWithLateRegistration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(DescribeLabels(), "drive-0 up"), "drive-1 up");
+}
+
+TEST_F(SharedAddressTest, KnownBugCopyThatStartsDuringAPauseEvictsTheOriginal) {
+  original_.Pause();
+  StartCopyWithOriginalAddress();
+  simulation_.RunFor(3s);
+  original_.Start();
+  simulation_.RunFor(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(DescribeLabels(), "drive-0 up"), "drive-1 up");
 }
 

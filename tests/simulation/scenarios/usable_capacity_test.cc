@@ -1,6 +1,7 @@
 // Writes below the usable capacity succeed.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -21,14 +22,15 @@ class UsableCapacityScenario : public Scenario {
  protected:
   static constexpr uint64_t kLength = 64 * kKiB;
 
-  explicit UsableCapacityScenario(ClusterShape shape)
+  explicit UsableCapacityScenario(ClusterShape shape, FeatureLevel feature_level = kMaxFeatureLevel)
       : Scenario({.storage_count = shape.storage_count,
                   .min_drive_count = shape.drive_count,
                   .max_drive_count = shape.drive_count,
                   .drive_size = 24 * kMiB,
                   .rack_count = shape.rack_count,
                   .cluster = {.timing = {.expulsion_timeout = 20s},
-                              .default_copy_count = shape.copy_count}}) {}
+                              .default_copy_count = shape.copy_count,
+                              .max_feature_level = feature_level}}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
@@ -94,6 +96,53 @@ TEST_P(ClusterFillTest, FailedServerDoesNotLowerTheCapacity) {
   EXPECT_THAT(FillTo(2), testing::AllOf(testing::Ge(0.98), testing::Le(1.02)));
   EXPECT_EQ(GetClusterStatus().usable_bytes(), usable_bytes_);
   ASSERT_OK(cluster_.WaitUntilHealthy(2min));
+}
+
+// storage-0 has missed more than the free capacity, and has just started its sync of about 3 s.
+class SyncingFillTest : public UsableCapacityScenario {
+ protected:
+  explicit SyncingFillTest(FeatureLevel feature_level = kMaxFeatureLevel)
+      : UsableCapacityScenario({3, 3, 0, 2}, feature_level) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(UsableCapacityScenario::SetUp());
+    ASSERT_NO_FATAL_FAILURE(CreateFiller(0));
+    ASSERT_GE(FillTo(0.1), 0.1);
+    GetStorage(0).Kill();
+    ASSERT_GE(FillTo(0.88), 0.88);
+    for (const auto& drive : GetStorage(0).GetDrives())
+      drive->GetOptions().bytes_per_second = 2 * kMiB;
+    GetStorage(0).Start();
+  }
+
+  // Returns whether writes up to 91% of the usable capacity, spread over 6 s, all succeed.
+  bool TryFillSlowly() {
+    for (int step = 1; step <= 30; ++step) {
+      simulation_.RunFor(200ms);
+      const double fraction = 0.88 + step * 0.001;
+      if (FillTo(fraction) < fraction) return false;
+    }
+    return true;
+  }
+};
+
+TEST_F(SyncingFillTest, KnownBugSyncUsesUpAShareWithoutALeader) {
+  simulation_.RunFor(500ms);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  const bool has_filled = TryFillSlowly();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_filled), "has_filled");
+}
+
+TEST_F(SyncingFillTest, WritesSucceedBesideALeader) { EXPECT_TRUE(TryFillSlowly()); }
+
+// The gateway cannot ask the leader for space.
+class SyncingFillDuringUpgradeTest : public SyncingFillTest {
+ protected:
+  SyncingFillDuringUpgradeTest() : SyncingFillTest(kFeatureLevelV05) {}
+};
+
+TEST_F(SyncingFillDuringUpgradeTest, CopiedBytesDoNotCountAsNewData) {
+  EXPECT_TRUE(TryFillSlowly());
 }
 
 // storage-0 is up, but misses writes.

@@ -338,7 +338,11 @@ void SpaceLedger::UpdateQuota() {
   }
   const double reported_bytes = up_bytes + down_bytes;
   const bool has_lagging_copies = is_complete && HasLaggingCopies();
-  if (!has_lagging_copies || !has_all_reports_) {
+  if (!is_complete || state_.feature_level < kFeatureLevelV06) {
+    // The estimate stays in use after an outage, because the upper bound would count the bytes of
+    // the sync as new data. A gateway of release 0.5.0 cannot wait for space.
+    uncertainty_expiry_ = now;
+  } else if (!has_lagging_copies) {
     baseline_bytes_ = reported_bytes;
     uncertainty_expiry_ = now + kUncertaintyTimeout;
   }
