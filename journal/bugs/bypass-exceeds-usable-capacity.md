@@ -39,4 +39,11 @@ bypassed or syncing lacks the writes that it missed, and a spare's bytes are not
 **Cost.** Near the usable capacity, new data waits until the copies are current, for at most 10 s. The estimate lags by up to 1/128 of each
 device, so a longer bypass can still admit about 1% too much, as an outage can. The [delay of one heartbeat](larger-server-keeps-its-limit.md) remains.
 
-**Tests.** `BypassedFillTest` (a pause, a slow server, a long bypass and an unreachable server reached up to 112% without the fix) and `SyncingSmallerServerTest`.
+**A regression.** An independent tester (a model) of the fix got `ENOSPC` at 76 to 86% of the usable capacity on devices of 64 and 256 MiB. The upper bound counted the bytes of a sync as new data, and a write could
+wait only where a leader answered, which it does not for a gateway of 0.5.0 or during an election. The estimate now stays in use after an outage, and always decides below feature level 3. Three of the tester's four cases then pass.
+
+**Still open.** A share does not include what its device has yet to copy. If no leader raises it during a sync, the copied data uses it up, and new data gets `ENOSPC`: at 85% in the fourth case, which reached 90% before the fix.
+From the code, an election within 10 s of a bypass can also fail a write that would have waited. Both need a sync or writes of the size of the free capacity.
+The fix is kept, because the earlier defect could leave segments with one copy. The expected failure is `SyncingFillTest.KnownBugSyncUsesUpAShareWithoutALeader`.
+
+**Tests.** `SyncingFillDuringUpgradeTest`, `BypassedFillTest` (a pause, a slow server, a long bypass and an unreachable server reached up to 112% without the fix) and `SyncingSmallerServerTest`.

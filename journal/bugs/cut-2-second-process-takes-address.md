@@ -15,6 +15,10 @@ A reinstalled server has never been refused by a session, so it joins at once.
 
 **What remains.** A second process that starts while the original is stopped meets no session. It is admitted if it registers between the original's listening and its registration.
 Counting a failed connection to the address as a refusal would delay a server that is reinstalled behind a partition by `expulsion_timeout`. A fix needs an answer that identifies the process, which is a change of the protocol.
-From the code, and not tested: a thread of the second process at a port that the original lacks has no incumbent, and is admitted.
+An independent tester (a model) of this fix showed three more cases, which the earlier program has too. No fix was tried.
 
-**Tests.** `SharedAddressTest.RefusedCopyDoesNotTakeOverWhileTheOriginalRegisters`, `RefusedCopyDoesNotTakeOverFromAPausedServer` and `ReinstalledServerJoinsAtOnce`. The expected failure is `KnownBugCopyThatStartsDuringARestartEvictsTheOriginal`.
+- A second process that starts during a pause of the original is admitted, because the session does not answer. The event then names the original as the second process.
+- A thread of the second process at a port that the original lacks is admitted. The original's devices are then expelled at its next clean stop.
+- A server that reaches the leader only indirectly, and whose only device is dead, has no store that identifies it. It is refused its own address during `server add-device`, until the partition ends.
+
+**Tests.** `SharedAddressTest.RefusedCopyDoesNotTakeOverWhileTheOriginalRegisters`, `RefusedCopyDoesNotTakeOverFromAPausedServer` and `ReinstalledServerJoinsAtOnce`. The expected failures are `KnownBugCopyThatStartsDuringARestartEvictsTheOriginal` and `KnownBugCopyThatStartsDuringAPauseEvictsTheOriginal`.
